@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+pub use crate::address::is_public;
 use crate::{Body, Descriptor, Network, Profile, Standing, Timestamp};
 pub use departures::{Bar, Departures, Edition, Left};
 use params::{PER_IPV4, PER_IPV6_64, Rules, UNLIMITED};
@@ -55,28 +56,6 @@ pub fn may_dial(address: SocketAddr, network: &Network) -> bool {
         && !ip.is_unspecified()
         && !ip.is_multicast()
         && (network.is_test() || is_public(ip))
-}
-
-/// Whether the address means the same host everywhere on the internet.
-pub fn is_public(ip: IpAddr) -> bool {
-    match ip {
-        IpAddr::V4(ip) => {
-            let special = matches!(
-                ip.octets(),
-                [0 | 224..=255, ..] | [100, 64..=127, ..] | [192, 0, 0, _] | [198, 18 | 19, ..]
-            );
-            !(special
-                || ip.is_private()
-                || ip.is_loopback()
-                || ip.is_link_local()
-                || ip.is_documentation())
-        }
-        // Global unicast, less protocol assignments, documentation and 6to4.
-        IpAddr::V6(ip) => match ip.segments() {
-            [0x2001, 0..=0x1ff | 0xdb8, ..] | [0x2002, ..] | [0x3fff, 0..=0xfff, ..] => false,
-            [first, ..] => (0x2000..0x4000).contains(&first),
-        },
-    }
 }
 
 impl Profile {

@@ -2,23 +2,10 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
-
-use crate::{Body, Timestamp, Word};
+use crate::{Body, RequiredVersion, Word};
 
 /// This release of the directory's code.
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
-
-/// Notice that releases before this one stop being supported.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RequiredVersion {
-    /// The oldest release that will go on working.
-    pub version: Word,
-    /// From when.
-    #[serde(with = "crate::rfc3339")]
-    pub from: Timestamp,
-}
 
 impl RequiredVersion {
     /// Whether it begins with a number. Every release meets one that doesn't.

@@ -5,8 +5,8 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, FieldError, Height, Period, PublicKey, Purpose, Revocation, Schedule, Seat, SecretKey,
-    Signature, Statement, Timestamp, text::Fields,
+    Digest, FieldError, Height, Period, PublicKey, Purpose, Schedule, Seat, SecretKey, Signature,
+    Statement, Timestamp, field::Fields,
 };
 
 /// An identity key's word that a signing key speaks for it.
@@ -188,4 +188,15 @@ impl KeyRecord {
             since: self.revoked_since,
         })
     }
+}
+
+/// A document's record that some of an authority's signing keys no longer count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The authority.
+    pub seat: Seat,
+    /// Keys with a lower serial than this are revoked.
+    pub below: u32,
+    /// The height of the first document that said so.
+    pub since: Height,
 }

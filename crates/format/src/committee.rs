@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, Epoch, FieldError, Period, PublicKey, Purpose, SecretKey, Signature, Statement, Word,
-    keys::verify_all_by_zip_215, text::Fields,
+    field::Fields, keys::verify_all_by_zip_215,
 };
 
 /// The authorities of one epoch. The founders are epoch 0, and each hand-over starts the next.

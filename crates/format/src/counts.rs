@@ -4,7 +4,9 @@ use std::{fmt, num::ParseIntError, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Body;
+/// How many documents a batch's height may be ahead of the newest document of an authority that
+/// accepts, holds or stamps it.
+pub const MAX_BATCH_LEAD: u64 = 3;
 
 /// Names a committee by the number of hand-overs that led to it.
 #[derive(
@@ -89,12 +91,5 @@ impl FromStr for Height {
 impl fmt::Display for Height {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
-    }
-}
-
-impl<E> Body<E> {
-    /// The committee that signs it.
-    pub fn epoch(&self) -> Epoch {
-        Epoch(self.handovers.len() as u32)
     }
 }

@@ -1,5 +1,7 @@
 //! What a relay or cache uploads.
 
+mod v1;
+
 use std::cmp::Reverse;
 
 use bytes::Bytes;
@@ -7,12 +9,13 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Capabilities, Digest, Entry, Extras, Height, MAX_DESCRIPTOR_BYTES, Network, Period, Profile,
-    PublicKey, Purpose, RelayCertificate, RelayCertificateError, SecretKey, Signature, Statement,
-    Timestamp,
+    PublicKey, Purpose, RelayCertificate, RelayCertificateError, Role, SecretKey, Signature,
+    Standing, Statement, Timestamp,
     binary::{self, BinaryError},
-    descriptor_v1::DescriptorV1,
     keys::verify_all_by_zip_215,
+    revision::{lead, time_of},
 };
+use v1::DescriptorV1;
 
 /// A signed descriptor's first byte.
 const VERSION: u8 = 2;
@@ -307,4 +310,30 @@ pub enum DescriptorError {
     Spelling,
     #[error("the descriptor's signature or family proof does not verify for this network")]
     Signature,
+}
+
+impl RelayCertificate {
+    /// Checks that its key may say this. That depends on no clock, so all who read the descriptor agree.
+    pub(crate) fn check_descriptor(
+        &self,
+        descriptor: &Descriptor,
+    ) -> Result<(), RelayCertificateError> {
+        let profile = &descriptor.profile;
+        // A spell as a cache would cost the relay its age.
+        if profile.standing == Standing::Retired || profile.role != Role::Relay {
+            return Err(RelayCertificateError::NeedsIdentity);
+        }
+        if profile.revision > self.last_revision {
+            return Err(RelayCertificateError::Superseded);
+        }
+        self.check_time(descriptor.published)
+    }
+}
+
+/// When a descriptor was signed, by the authorities' clocks, unless its revision is a counter.
+///
+/// Its revision has some part of the [`lead`], and its date shows which.
+pub fn signed_at(network: &Network, descriptor: &Descriptor) -> Option<Timestamp> {
+    let latest = time_of(descriptor.profile.revision)?;
+    Some(descriptor.published.clamp(latest - lead(network), latest))
 }

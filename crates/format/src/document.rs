@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Entry, Fingerprint, Flags, Handover, Height, KeyRecord, Listed, NextHandover, Period,
-    PublicKey, RequiredVersion, Revocation, Role, Seat, Timestamp, UnknownLine, Word,
+    Digest, Entry, Epoch, Extras, Fingerprint, Flags, Handover, Height, KeyRecord, Listed,
+    NextHandover, Period, PublicKey, RequiredVersion, Revocation, Role, Seat, Timestamp,
+    UnknownLine, Word,
 };
 
 /// Names a document. Orders by period.
@@ -239,6 +240,30 @@ impl<E> Body<E> {
     /// A network parameter that may be zero or negative, if it is set.
     pub fn int_param(&self, name: &str) -> Option<i32> {
         value_of(&self.int_params, name)
+    }
+
+    /// Each authority's latest revocation, then the earlier ones that still matter.
+    pub fn revocations(&self) -> impl Iterator<Item = Revocation> {
+        let latest = self.keys.iter().filter_map(crate::KeyRecord::revocation);
+        latest.chain(self.earlier_revocations.iter().copied())
+    }
+
+    /// Whether its parent is of the period just before. Then every later document descends from
+    /// that parent: four honest voters had it, and no rival fits between the two.
+    pub fn follows_at_once(&self) -> bool {
+        self.parent
+            .is_some_and(|parent| parent.period.next() == self.period)
+    }
+
+    /// The committee that signs it.
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.handovers.len() as u32)
+    }
+
+    /// Whether its merge lists [`Extras`]. Only then may they be uploaded: an authority of release 0.4 couldn't
+    /// read a certificate that held them.
+    pub fn takes_extras(&self) -> bool {
+        self.merge_version >= Extras::MERGE_VERSION
     }
 }
 

@@ -1,11 +1,12 @@
 //! One way to read the entries of a whole list and of a map, so that one piece of code chooses from both.
 
-use std::{
-    borrow::Cow,
-    net::{SocketAddrV4, SocketAddrV6},
-};
+use std::{borrow::Cow, net::SocketAddr};
 
-use crate::{ExitPolicy, Extension, Fingerprint, Flags, LeanEntry, Role, Word, parts::Map};
+use crate::{
+    EntryView, Fingerprint, LeanEntry, Period, Role,
+    entry::addresses,
+    parts::{Map, since},
+};
 
 /// All of a document's entries. The methods that take an index panic if it is out of range.
 #[derive(Clone, Copy, Debug)]
@@ -14,21 +15,6 @@ pub enum Entries<'a> {
     List(&'a [LeanEntry]),
     /// In map order.
     Map(&'a Map),
-}
-
-/// All of an entry but its id and key. A map gives one without unpacking anything.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "they are the entry's")]
-pub struct EntryView<'a> {
-    pub role: Role,
-    pub flags: Flags,
-    pub weight: u32,
-    pub ipv4: Option<SocketAddrV4>,
-    pub ipv6: Option<SocketAddrV6>,
-    pub family: &'a Option<Fingerprint>,
-    pub version: &'a Word,
-    pub policy: &'a ExitPolicy,
-    pub extension: &'a Extension,
 }
 
 impl<'a> Entries<'a> {
@@ -106,19 +92,21 @@ impl<'a> Entries<'a> {
     }
 }
 
-impl<'a> EntryView<'a> {
+impl Map {
+    /// Its relays and caches, in map order.
     #[inline]
-    pub(crate) fn of(entry: &'a LeanEntry) -> Self {
-        Self {
-            role: entry.role,
-            flags: entry.flags,
-            weight: entry.weight,
-            ipv4: entry.ipv4,
-            ipv6: entry.ipv6,
-            family: &entry.family,
-            version: &entry.version,
-            policy: &entry.policy,
-            extension: &entry.extension,
-        }
+    pub fn entries(&self) -> Entries<'_> {
+        Entries::Map(self)
+    }
+}
+
+impl Entries<'_> {
+    /// The earliest period from this one on, since which a relay with this first address
+    /// [has held it](LeanEntry::has_held_since), if there is any such relay.
+    pub fn first_held(self, address: SocketAddr, from: Period) -> Option<Period> {
+        let there =
+            (self.relays()).filter(|it| addresses(it.ipv4, it.ipv6).next() == Some(address));
+        let held = there.map(|it| since(it.extension).unwrap_or(from).max(from));
+        held.min()
     }
 }

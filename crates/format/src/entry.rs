@@ -1,17 +1,14 @@
 //! One line of the list: a relay or a cache.
 
 use std::{
-    fmt,
     net::{SocketAddr, SocketAddrV4, SocketAddrV6},
-    str::FromStr,
     sync::LazyLock,
 };
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Contact, ExitPolicy, Extension, Extras, FieldError, Fingerprint, Height, Nickname, PublicKey,
-    Word,
+    Contact, ExitPolicy, Extension, Extras, Fingerprint, Flags, Height, Nickname, PublicKey, Word,
 };
 
 /// The word that follows an entry's contact in the annex, if scanners gave it its weight.
@@ -102,7 +99,7 @@ impl Entry {
     /// release 0.3 carry it.
     pub fn set_measured(&mut self, is_measured: bool) {
         static MARK: LazyLock<Extension> =
-            LazyLock::new(|| format!(" {MEASURED}").parse().expect("a word"));
+            LazyLock::new(|| Extension::read(&format!(" {MEASURED}"), |_| false).expect("a word"));
         self.annex_extension = if is_measured {
             MARK.clone()
         } else {
@@ -197,66 +194,62 @@ impl Role {
     }
 }
 
-bitflags::bitflags! {
-    /// What a majority of authorities holds true of an entry. Spelled `Fast,Running,Valid`, or `-`.
-    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-    pub struct Flags: u8 {
-        /// Not to be used as an exit.
-        const BAD_EXIT = 1;
-        /// Connects to the web's ports.
-        const EXIT = 1 << 1;
-        /// Not among the slowest.
-        const FAST = 1 << 2;
-        /// Fit to be a first hop.
-        const GUARD = 1 << 3;
-        /// Answers probes.
-        const RUNNING = 1 << 4;
-        /// Stays up for long.
-        const STABLE = 1 << 5;
-        /// Not rejected, and within the limit on its address.
-        const VALID = 1 << 6;
+/// An entry of either kind.
+pub trait Listed {
+    /// Its name in the document.
+    fn id(&self) -> Fingerprint;
+    /// Relay or cache.
+    fn role(&self) -> Role;
+    /// What follows its known fields in the document. A whole entry keeps its [`Extras`](crate::Extras) apart.
+    fn extension(&self) -> &Extension;
+}
+
+impl Listed for Entry {
+    fn id(&self) -> Fingerprint {
+        Entry::id(self)
+    }
+
+    fn role(&self) -> Role {
+        self.profile.role
+    }
+
+    fn extension(&self) -> &Extension {
+        &self.extension
     }
 }
 
-impl Flags {
-    /// Each flag's name, lowest bit first.
-    pub const NAMES: [&'static str; 7] = [
-        "BadExit", "Exit", "Fast", "Guard", "Running", "Stable", "Valid",
-    ];
-
-    pub(crate) fn named(name: &str) -> Option<Self> {
-        let bit = Self::NAMES.iter().position(|known| *known == name)?;
-        Some(Self::from_bits_retain(1 << bit))
-    }
-
-    /// The names of the flags that are set.
-    pub fn names(self) -> impl Iterator<Item = &'static str> {
-        let set =
-            move |(bit, name): (usize, &'static str)| (self.bits() >> bit & 1 == 1).then_some(name);
-        Self::NAMES.into_iter().enumerate().filter_map(set)
-    }
-}
-
-impl fmt::Display for Flags {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let names: Vec<_> = self.names().collect();
-        f.pad(&if names.is_empty() {
-            "-".into()
-        } else {
-            names.join(",")
-        })
-    }
-}
-
-impl FromStr for Flags {
-    type Err = FieldError;
-
-    fn from_str(text: &str) -> Result<Self, FieldError> {
-        if text == "-" {
-            return Ok(Self::empty());
-        }
-        text.split(',').try_fold(Self::empty(), |flags, name| {
-            Ok(flags | Self::named(name).ok_or_else(|| FieldError::new("a flag", name))?)
-        })
-    }
+/// The most bytes that an entry with this profile can take in a document's text, and in its
+/// annex's, whatever is voted of it.
+pub fn entry_bytes(profile: &Profile) -> (usize, usize) {
+    // Each field counts with the space before it, and an absent one is a dash.
+    let optional = |present: bool, bytes: usize| 1 + if present { bytes } else { 1 };
+    let base64 = |bytes: usize| (bytes * 4).div_ceil(3);
+    let (id, key, port, number, height) = (1 + base64(16), 1 + base64(32), 6, 11, 21);
+    let ipv6 = optional(profile.ipv6.is_some(), 41 + port);
+    let flags: usize = Flags::NAMES.iter().map(|name| 1 + name.len()).sum();
+    let document = "relay\n".len()
+        + id
+        + key
+        + optional(profile.ipv4.is_some(), 15 + port)
+        + ipv6
+        + flags
+        + number
+        + (1 + profile.version.as_str().len())
+        + (1 + profile.policy.as_str().len())
+        + optional(profile.family.is_some(), base64(16))
+        + profile.extras.text_bytes();
+    let contact = profile
+        .contact
+        .as_ref()
+        .map_or(1, |contact| base64(contact.as_str().len()));
+    let annex = "entry retired confirmed\n".len()
+        + key
+        + (1 + profile.nickname.as_bytes().len())
+        + optional(profile.family.is_some(), base64(32))
+        + ipv6
+        + port
+        + 3 * number
+        + 3 * height
+        + (1 + contact);
+    (document, annex)
 }

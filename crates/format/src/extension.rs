@@ -1,10 +1,8 @@
 //! What a later release may add to a document. This one hashes it, carries it and ignores it.
 
-use std::str::FromStr;
-
 use arcstr::ArcStr;
 
-use crate::{FieldError, Flags, Word, limits::MAX_LINE_BYTES, text};
+use crate::{FieldError, Flags, Word, field::is_words, limits::MAX_LINE_BYTES};
 
 /// The parts of an entry's text that this release doesn't know.
 ///
@@ -15,6 +13,31 @@ use crate::{FieldError, Flags, Word, limits::MAX_LINE_BYTES, text};
 pub struct Extension(Option<ArcStr>);
 
 impl Extension {
+    /// Reads one whose further lines all pass `is_unknown_line`.
+    pub(crate) fn read(text: &str, is_unknown_line: fn(&str) -> bool) -> Result<Self, FieldError> {
+        if text.is_empty() {
+            return Ok(Self(None));
+        }
+        let (list, rest) = split(text);
+        let is_flag = |name: &str| name != "-" && name.parse::<Word>().is_ok();
+        let is_unknown = |name: &str| Flags::named(name).is_none();
+        let mut lines = rest.split('\n');
+        let fits = text.len() <= MAX_LINE_BYTES
+            && (list.is_empty() || list.split(',').all(is_flag) && list.split(',').any(is_unknown))
+            && lines.next().is_some_and(|fields| {
+                fields.is_empty() || fields.strip_prefix(' ').is_some_and(is_words)
+            })
+            && lines.all(is_unknown_line);
+        if fits {
+            Ok(Self(Some(text.into())))
+        } else {
+            Err(FieldError::new(
+                "further flags and words of printable ASCII, in at most 4096 bytes",
+                text,
+            ))
+        }
+    }
+
     /// Its text, which is empty for an entry that has nothing unknown.
     pub fn as_str(&self) -> &str {
         self.0.as_deref().unwrap_or_default()
@@ -38,34 +61,6 @@ impl Extension {
         let (list, _) = self.parts();
         let known = list.split(',').filter_map(Flags::named);
         (!list.is_empty()).then(|| known.collect())
-    }
-}
-
-impl FromStr for Extension {
-    type Err = FieldError;
-
-    fn from_str(text: &str) -> Result<Self, FieldError> {
-        if text.is_empty() {
-            return Ok(Self(None));
-        }
-        let (list, rest) = split(text);
-        let is_flag = |name: &str| name != "-" && name.parse::<Word>().is_ok();
-        let is_unknown = |name: &str| Flags::named(name).is_none();
-        let mut lines = rest.split('\n');
-        let fits = text.len() <= MAX_LINE_BYTES
-            && (list.is_empty() || list.split(',').all(is_flag) && list.split(',').any(is_unknown))
-            && lines.next().is_some_and(|fields| {
-                fields.is_empty() || fields.strip_prefix(' ').is_some_and(text::is_words)
-            })
-            && lines.all(text::is_unknown_line);
-        if fits {
-            Ok(Self(Some(text.into())))
-        } else {
-            Err(FieldError::new(
-                "further flags and words of printable ASCII, in at most 4096 bytes",
-                text,
-            ))
-        }
     }
 }
 

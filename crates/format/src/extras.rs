@@ -8,8 +8,7 @@ use std::{collections::BTreeSet, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::parts::EntryKeys;
-use crate::{Body, Extension, FieldError, LeanEntry, PublicKey};
+use crate::{Extension, FieldError, PublicKey};
 
 const CAPABILITIES_START: &str = " can=";
 const KEY_START: &str = "\nsecond-key ";
@@ -130,46 +129,14 @@ impl Extras {
     }
 }
 
-impl<E> Body<E> {
-    /// Whether its merge lists [`Extras`]. Only then may they be uploaded: an authority of release 0.4 couldn't
-    /// read a certificate that held them.
-    pub fn takes_extras(&self) -> bool {
-        self.merge_version >= Extras::MERGE_VERSION
-    }
-}
-
-impl LeanEntry {
-    /// What it says that it can do. Nobody has checked that.
-    pub fn capabilities(&self) -> impl Iterator<Item = &str> {
-        listed_names(&self.extension).split_terminator(',')
-    }
-
-    /// Whether it has all of these.
-    pub fn has_capabilities(&self, needed: &Capabilities) -> bool {
-        (needed.names()).all(|name| self.capabilities().any(|own| own == name))
-    }
-
-    /// Its second key. A relay that [lacks its keys](Self::lacks_keys) has that in its proof.
-    pub fn second_key(&self) -> Option<PublicKey> {
-        listed_key(self.extension.words_and_lines().1)
-    }
-}
-
-impl EntryKeys {
-    /// As listed.
-    pub fn second_key(&self) -> Option<PublicKey> {
-        listed_key(&self.lines)
-    }
-}
-
-fn listed_names(extension: &Extension) -> &str {
+pub(crate) fn listed_names(extension: &Extension) -> &str {
     let names = (extension.words_and_lines().0).strip_prefix(CAPABILITIES_START);
     names
         .and_then(|it| it.split(' ').next())
         .unwrap_or_default()
 }
 
-fn listed_key(lines: &str) -> Option<PublicKey> {
+pub(crate) fn listed_key(lines: &str) -> Option<PublicKey> {
     let text = lines.strip_prefix(KEY_START)?.split('\n').next()?;
     (text.parse().ok()).filter(|key: &PublicKey| key.to_string() == text)
 }

@@ -1,6 +1,11 @@
 //! The free-form fields of a document. Only a contact can hold a space or markup.
 
-use std::{fmt, ops::RangeInclusive, str::FromStr};
+use std::{
+    fmt,
+    iter::Peekable,
+    ops::RangeInclusive,
+    str::{FromStr, Split},
+};
 
 use arcstr::ArcStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
@@ -243,3 +248,59 @@ macro_rules! textual {
 }
 
 textual!(Contact, Nickname, Word, ExitPolicy);
+
+/// Whether this is words of printable ASCII, with one space between each and the next.
+pub(crate) fn is_words(text: &str) -> bool {
+    let is_word = |word: &str| !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_graphic());
+    text.split(' ').all(is_word)
+}
+
+/// The space-separated fields of a line.
+pub(crate) struct Fields<'a>(Peekable<Split<'a, char>>);
+
+impl<'a> Fields<'a> {
+    /// Reads a line, refusing fields that `read` leaves over.
+    pub(crate) fn whole<T>(
+        line: &'a str,
+        read: impl FnOnce(&mut Self) -> Result<T, FieldError>,
+    ) -> Result<T, FieldError> {
+        let mut fields = Self(line.split(' ').peekable());
+        let value = read(&mut fields)?;
+        fields.0.next().map_or(Ok(value), |extra| {
+            Err(FieldError::new("the end of the line", extra))
+        })
+    }
+
+    pub(crate) fn next<T: FromStr>(&mut self, expected: &'static str) -> Result<T, FieldError> {
+        let word = self.word();
+        word.parse().map_err(|_| FieldError::new(expected, word))
+    }
+
+    pub(crate) fn is_done(&mut self) -> bool {
+        self.0.peek().is_none()
+    }
+
+    /// Passes the next word if it is this one.
+    pub(crate) fn take(&mut self, word: &str) -> bool {
+        self.0.next_if_eq(&word).is_some()
+    }
+
+    /// The words that are left, each after its space.
+    pub(crate) fn rest(&mut self) -> String {
+        self.0.by_ref().flat_map(|word| [" ", word]).collect()
+    }
+
+    pub(crate) fn optional<T: FromStr>(
+        &mut self,
+        expected: &'static str,
+    ) -> Result<Option<T>, FieldError> {
+        if self.take("-") {
+            return Ok(None);
+        }
+        self.next(expected).map(Some)
+    }
+
+    pub(crate) fn word(&mut self) -> &'a str {
+        self.0.next().unwrap_or_default()
+    }
+}

@@ -9,7 +9,10 @@ use std::{
 use foldhash::HashMap;
 
 use crate::{
-    Body, Entry, ExitPolicy, Extension, Fingerprint, Flags, PublicKey, Role, Word, entry::addresses,
+    Body, Capabilities, Entry, ExitPolicy, Extension, Fingerprint, Flags, Listed, PublicKey, Role,
+    Word,
+    entry::addresses,
+    extras::{listed_key, listed_names},
 };
 
 /// A body as the document alone gives it, without its annex.
@@ -206,6 +209,21 @@ impl LeanEntry {
             self.family = family;
         }
     }
+
+    /// What it says that it can do. Nobody has checked that.
+    pub fn capabilities(&self) -> impl Iterator<Item = &str> {
+        listed_names(&self.extension).split_terminator(',')
+    }
+
+    /// Whether it has all of these.
+    pub fn has_capabilities(&self, needed: &Capabilities) -> bool {
+        (needed.names()).all(|name| self.capabilities().any(|own| own == name))
+    }
+
+    /// Its second key. A relay that [lacks its keys](Self::lacks_keys) has that in its proof.
+    pub fn second_key(&self) -> Option<PublicKey> {
+        listed_key(self.extension.words_and_lines().1)
+    }
 }
 
 /// Each family's first member and how many it has, by any name that only its members share.
@@ -304,30 +322,6 @@ impl Entry {
     }
 }
 
-/// An entry of either kind.
-pub trait Listed {
-    /// Its name in the document.
-    fn id(&self) -> Fingerprint;
-    /// Relay or cache.
-    fn role(&self) -> Role;
-    /// What follows its known fields in the document. A whole entry keeps its [`Extras`](crate::Extras) apart.
-    fn extension(&self) -> &Extension;
-}
-
-impl Listed for Entry {
-    fn id(&self) -> Fingerprint {
-        Entry::id(self)
-    }
-
-    fn role(&self) -> Role {
-        self.profile.role
-    }
-
-    fn extension(&self) -> &Extension {
-        &self.extension
-    }
-}
-
 impl Listed for LeanEntry {
     fn id(&self) -> Fingerprint {
         self.id
@@ -339,5 +333,37 @@ impl Listed for LeanEntry {
 
     fn extension(&self) -> &Extension {
         &self.extension
+    }
+}
+
+/// All of an entry but its id and key. A map gives one without unpacking anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "they are the entry's")]
+pub struct EntryView<'a> {
+    pub role: Role,
+    pub flags: Flags,
+    pub weight: u32,
+    pub ipv4: Option<SocketAddrV4>,
+    pub ipv6: Option<SocketAddrV6>,
+    pub family: &'a Option<Fingerprint>,
+    pub version: &'a Word,
+    pub policy: &'a ExitPolicy,
+    pub extension: &'a Extension,
+}
+
+impl<'a> EntryView<'a> {
+    #[inline]
+    pub(crate) fn of(entry: &'a LeanEntry) -> Self {
+        Self {
+            role: entry.role,
+            flags: entry.flags,
+            weight: entry.weight,
+            ipv4: entry.ipv4,
+            ipv6: entry.ipv6,
+            family: &entry.family,
+            version: &entry.version,
+            policy: &entry.policy,
+            extension: &entry.extension,
+        }
     }
 }

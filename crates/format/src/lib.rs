@@ -7,6 +7,7 @@
 
 #![warn(missing_docs)]
 
+mod address;
 pub mod admission;
 mod advice;
 mod annex;
@@ -15,7 +16,6 @@ mod certificate;
 mod committee;
 mod counts;
 mod descriptor;
-mod descriptor_v1;
 mod document;
 mod entries;
 mod entry;
@@ -23,6 +23,9 @@ mod extension;
 mod extras;
 mod fallback;
 mod field;
+mod flags;
+mod form;
+mod header;
 mod introduction;
 mod key_proofs;
 mod keys;
@@ -45,6 +48,7 @@ mod revocation;
 mod sanction;
 mod sealing;
 mod search;
+mod servers;
 mod signed;
 mod span;
 mod testimony;
@@ -58,39 +62,40 @@ mod vacancy;
 mod voiding;
 pub mod work;
 
-pub use advice::{Advice, RequiredVersion, is_release};
+pub use advice::{Advice, is_release};
 pub use annex::AnnexEntry;
-pub use certificate::{Endorsement, KeyCertificate, KeyRecord, Signer};
+pub use certificate::{Endorsement, KeyCertificate, KeyRecord, Revocation, Signer};
 pub use committee::{
     ApprovalError, Committee, CommitteeError, Handover, HandoverError, Member, NextHandover, Seat,
 };
-pub use counts::{Epoch, Height};
+pub use counts::{Epoch, Height, MAX_BATCH_LEAD};
 pub use descriptor::{Descriptor, DescriptorError, SignedDescriptor};
 pub use document::{Body, DocumentId, Format, Position, PositionWeights};
-pub use entries::{Entries, EntryView};
-pub use entry::{Allowance, Entry, Flags, Profile, Role, Standing};
+pub use entries::Entries;
+pub use entry::{Allowance, Entry, Listed, Profile, Role, Standing};
 pub use extension::{Extension, UnknownLine};
 pub use extras::{Capabilities, Extras};
 pub use fallback::{Fallback, FallbackKeys, FallbackUrl, Fallbacks};
 pub use field::{Contact, ExitPolicy, FieldError, Nickname, Word};
+pub use flags::Flags;
+pub use form::Form;
+pub use header::{Log, Random, RequiredVersion};
 pub use introduction::Introduction;
 pub use key_proofs::{KEY_PROOFS_RELEASE, KeyProofsHindrance};
 pub use keys::{
     Digest, Fingerprint, Hash256, PublicKey, Purpose, SecretKey, Signature, Statement,
     verify_each_by_zip_215,
 };
-pub use lean::{LeanBody, LeanEntry, LeanFields, Listed};
+pub use lean::{EntryView, LeanBody, LeanEntry, LeanFields};
 pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
-pub use log::{Log, LogError};
+pub use log::LogError;
 pub use merge_order::{MergeOrder, MergePlan, OrderError};
 pub use mirror_url::MirrorUrl;
 pub use network::{Network, NetworkError, NetworkFile, VoidPeriods};
-pub use parts::Form;
-pub use random::Random;
 pub use rank::{Rank, RankedHandover};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
 pub use relay_certificate::{RelayCertificate, RelayCertificateError};
-pub use revocation::{MAX_BATCH_LEAD, Revocation, Revoked};
+pub use revocation::Revoked;
 pub use sanction::{Hit, Sanctioned, Selectors};
 pub use sealing::Sealing;
 pub use signed::{

@@ -4,7 +4,8 @@
 //! admission, which stops well short of them, keeps authorities from signing what nobody can read.
 //! The merge stays within them too, and [a last check](crate::UnverifiedDocument::check_limits) comes before any prepare.
 
-use crate::{Committee, Flags, Profile};
+use crate::Committee;
+pub use crate::entry::entry_bytes;
 
 /// The most relays and caches in a document.
 pub const MAX_ENTRIES: usize = 250_000;
@@ -46,40 +47,4 @@ pub struct PastLimit {
     pub count: usize,
     /// How many readers take.
     pub limit: usize,
-}
-
-/// The most bytes that an entry with this profile can take in a document's text, and in its
-/// annex's, whatever is voted of it.
-pub fn entry_bytes(profile: &Profile) -> (usize, usize) {
-    // Each field counts with the space before it, and an absent one is a dash.
-    let optional = |present: bool, bytes: usize| 1 + if present { bytes } else { 1 };
-    let base64 = |bytes: usize| (bytes * 4).div_ceil(3);
-    let (id, key, port, number, height) = (1 + base64(16), 1 + base64(32), 6, 11, 21);
-    let ipv6 = optional(profile.ipv6.is_some(), 41 + port);
-    let flags: usize = Flags::NAMES.iter().map(|name| 1 + name.len()).sum();
-    let document = "relay\n".len()
-        + id
-        + key
-        + optional(profile.ipv4.is_some(), 15 + port)
-        + ipv6
-        + flags
-        + number
-        + (1 + profile.version.as_str().len())
-        + (1 + profile.policy.as_str().len())
-        + optional(profile.family.is_some(), base64(16))
-        + profile.extras.text_bytes();
-    let contact = profile
-        .contact
-        .as_ref()
-        .map_or(1, |contact| base64(contact.as_str().len()));
-    let annex = "entry retired confirmed\n".len()
-        + key
-        + (1 + profile.nickname.as_bytes().len())
-        + optional(profile.family.is_some(), base64(32))
-        + ipv6
-        + port
-        + 3 * number
-        + 3 * height
-        + (1 + contact);
-    (document, annex)
 }

@@ -5,10 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
-
 use crate::{
-    Body, DocumentId, Hash256, Height, PublicKey, Seat, UnverifiedDocument,
+    Body, DocumentId, Height, Log, PublicKey, Seat, UnverifiedDocument,
     merkle::{self, Frontier},
 };
 
@@ -16,15 +14,6 @@ use crate::{
 const NODE: &str = "log-node ";
 
 const CHECKPOINT_KEY: &str = "checkpoint-key";
-
-/// The head of an RFC 6962 tree over a document's latest ancestors, the oldest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Log {
-    /// How many it has. The first is so many below the document in height.
-    pub size: u64,
-    /// The tree's root.
-    pub root: Hash256,
-}
 
 impl Log {
     /// A document's leaf, before it is hashed.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ApprovalError, Committee, Digest, Extras, FieldError, Period, Purpose, Seat, SecretKey,
-    Signature, Statement, committee::add_approval, text::Fields,
+    Signature, Statement, committee::add_approval, field::Fields,
 };
 
 /// What a document records once its network has changed merge versions, or is about to.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Committee, CommitteeError, Digest, FieldError, Member, MirrorUrl, Period, PublicKey, Purpose,
-    Schedule, Statement, Timestamp, Word, admission, committee::check_url,
+    Schedule, Statement, Timestamp, Word, address, committee::check_url,
 };
 
 /// A checked network file.
@@ -116,7 +116,7 @@ impl Network {
     /// Refuses an address that only its own site can reach, unless this is a test network.
     pub fn check_reachable(&self, address: &str) -> Result<(), NetworkError> {
         let is_local = |uri: Uri| match ip_of(&uri).map(|ip| ip.to_canonical()) {
-            Some(IpAddr::V4(ip)) => !ip.is_documentation() && !admission::is_public(ip.into()),
+            Some(IpAddr::V4(ip)) => !ip.is_documentation() && !address::is_public(ip.into()),
             Some(IpAddr::V6(ip)) => !(0x2000..0x4000).contains(&ip.segments()[0]),
             None => uri
                 .host()

@@ -5,24 +5,29 @@
 //! entry's extension, or with no entries among the header's unknown lines. Both releases so have the same base
 //! for a delta.
 
-mod head;
 mod held;
 mod key_tree;
 mod map;
 mod midstate;
 mod tenure;
+mod ties;
 
 use std::borrow::Cow;
 
 pub use self::{
-    head::{MapHead, Ties},
-    held::{Form, HeldMap},
+    held::HeldMap,
     key_tree::{EntryKeys, KeyProof, KeyProofError, KeyTree},
-    map::{Map, MapBuilder, MapError},
+    map::{Map, MapBuilder},
     midstate::Midstate,
     tenure::{TENURE_PERIODS, Vacated, stated_since},
+    ties::Ties,
 };
 use crate::{Body, Digest, Hash256, LeanBody, LeanEntry, Listed, UnknownLine, merkle, text};
+pub use crate::{
+    form::{Form, MapError},
+    signed::MapHead,
+};
+pub(crate) use tenure::since;
 
 const KEYWORD: &str = "parts";
 
@@ -121,7 +126,7 @@ impl LeanBody {
     }
 
     /// That tree's root, without the memory for the tree.
-    fn keys_root(&self) -> Hash256 {
+    pub(crate) fn keys_root(&self) -> Hash256 {
         let mut tree = merkle::Frontier::default();
         in_map_order(&self.entries, |entry| tree.push(leaf(entry)));
         tree.root()
@@ -146,7 +151,7 @@ impl<E: Listed> Body<E> {
     }
 
     /// Its last line, if that is a `parts` line.
-    fn parts_line(&self) -> Option<String> {
+    pub(crate) fn parts_line(&self) -> Option<String> {
         let owned = |text: &str| take_line(text).1.map(str::to_owned);
         match self.entries.last() {
             Some(last) => owned(last.extension().as_str()),

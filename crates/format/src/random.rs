@@ -1,17 +1,6 @@
 //! The shared random value, as a reader sees it. `lanternway-merge` draws it.
 
-use serde::Serialize;
-
-use crate::{Body, Entries, Flags, Hash256, LeanEntry, Period, Role};
-
-/// A document's `random` line.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Random {
-    /// The period of the last document whose secret was opened, or 0 if none has been.
-    pub period: Period,
-    /// It is new in each document.
-    pub value: Hash256,
-}
+use crate::{Body, Entries, Flags, Hash256, LeanEntry, Random, Role};
 
 impl Random {
     /// Those of its document's relays that can be responsible for `key`, the first choice first.

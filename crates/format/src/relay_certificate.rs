@@ -9,8 +9,7 @@ use std::{ops::RangeInclusive, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Descriptor, Digest, Network, Period, PublicKey, Purpose, Role, Signature, Standing, Statement,
-    Timestamp, binary, revision,
+    Digest, Network, Period, PublicKey, Purpose, Signature, Statement, Timestamp, binary, revision,
 };
 
 /// An identity key's word that another key may sign its descriptors and answer its probes.
@@ -91,22 +90,6 @@ impl RelayCertificate {
             left if left > Self::MAX_LIFE => Err(RelayCertificateError::TooLong(self.expires)),
             _ => Ok(()),
         }
-    }
-
-    /// Checks that its key may say this. That depends on no clock, so all who read the descriptor agree.
-    pub(crate) fn check_descriptor(
-        &self,
-        descriptor: &Descriptor,
-    ) -> Result<(), RelayCertificateError> {
-        let profile = &descriptor.profile;
-        // A spell as a cache would cost the relay its age.
-        if profile.standing == Standing::Retired || profile.role != Role::Relay {
-            return Err(RelayCertificateError::NeedsIdentity);
-        }
-        if profile.revision > self.last_revision {
-            return Err(RelayCertificateError::Superseded);
-        }
-        self.check_time(descriptor.published)
     }
 
     /// Its binary form in hexadecimal, as an answer to a probe carries it.

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use crate::{Descriptor, Network, Timestamp};
+pub use crate::descriptor::signed_at;
+use crate::{Network, Timestamp};
 
 /// The lowest revision that is a time, which was in 2004. All below it are counters.
 pub const FIRST_TIMED: u32 = 1 << 30;
@@ -36,14 +37,6 @@ pub const MAX_LEAD: Duration = LEAD_OF_A_VOIDING.saturating_mul(MAX_LEADING_VOID
 /// right. A fixed step needs no line in the network file, and is the same for every operator.
 pub fn lead(network: &Network) -> Duration {
     LEAD_OF_A_VOIDING * network.file().void.len().min(MAX_LEADING_VOIDINGS) as u32
-}
-
-/// When a descriptor was signed, by the authorities' clocks, unless its revision is a counter.
-///
-/// Its revision has some part of the [`lead`], and its date shows which.
-pub fn signed_at(network: &Network, descriptor: &Descriptor) -> Option<Timestamp> {
-    let latest = time_of(descriptor.profile.revision)?;
-    Some(descriptor.published.clamp(latest - lead(network), latest))
 }
 
 #[cfg(test)]

@@ -3,26 +3,10 @@
 //! Every answer here follows from a signature's own content and one document. It never depends on
 //! when somebody first saw the signature, or two honest authorities would judge it differently.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
-    Body, Committee, Height, KeyCertificate, PublicKey, Seat, keys::verify_all_by_zip_215,
+    Body, Committee, Height, KeyCertificate, MAX_BATCH_LEAD, PublicKey, Revocation, Seat,
+    keys::verify_all_by_zip_215,
 };
-
-/// How many documents a batch's height may be ahead of the newest document of an authority that
-/// accepts, holds or stamps it.
-pub const MAX_BATCH_LEAD: u64 = 3;
-
-/// A document's record that some of an authority's signing keys no longer count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Revocation {
-    /// The authority.
-    pub seat: Seat,
-    /// Keys with a lower serial than this are revoked.
-    pub below: u32,
-    /// The height of the first document that said so.
-    pub since: Height,
-}
 
 /// Which revocations a signature is held against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,20 +108,5 @@ impl Revocations {
         let own = self.all.iter().filter(|it| it.identity == *identity);
         own.map(|it| it.revocation)
             .any(|revocation| key.serial < revocation.below && applies(revocation.since))
-    }
-}
-
-impl<E> Body<E> {
-    /// Each authority's latest revocation, then the earlier ones that still matter.
-    pub fn revocations(&self) -> impl Iterator<Item = Revocation> {
-        let latest = self.keys.iter().filter_map(crate::KeyRecord::revocation);
-        latest.chain(self.earlier_revocations.iter().copied())
-    }
-
-    /// Whether its parent is of the period just before. Then every later document descends from
-    /// that parent: four honest voters had it, and no rival fits between the two.
-    pub fn follows_at_once(&self) -> bool {
-        self.parent
-            .is_some_and(|parent| parent.period.next() == self.period)
     }
 }

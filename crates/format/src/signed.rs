@@ -5,6 +5,9 @@
 //!
 //! Both hold their entries once, and write their texts out when they are asked for.
 
+mod map;
+mod map_head;
+
 use std::{
     fmt, io,
     ops::Deref,
@@ -14,12 +17,13 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
-    Body, Digest, DocumentId, Endorsement, Entries, Entry, Format, LeanBody, LeanEntry, ParseError,
-    Period,
+    Body, Digest, DocumentId, Endorsement, Entries, Entry, Form, Format, LeanBody, LeanEntry,
+    ParseError, Period,
     limits::{self, MAX_ANNEX_BYTES, PastLimit},
     parts::HeldMap,
-    text::{self, Hashed},
+    text::{self, Hashed, check_spelling, read},
 };
+pub use map_head::MapHead;
 
 /// A document with its annex and a quorum of good signatures.
 pub type Document = Verified<UnverifiedDocument>;
@@ -392,15 +396,15 @@ impl UnverifiedLean {
     /// Reads a document's text, of either format. It has exactly one spelling.
     pub fn parse(text: &[u8]) -> Result<Self, ParseError> {
         match text::format_of(text)? {
-            Format::V1 => Ok(text::v1::parse(text)?.to_lean()),
-            Format::V2 => text::parse(text),
+            Format::V1 => Ok(parse_v1(text)?.to_lean()),
+            Format::V2 => parse(text),
         }
     }
 
     /// The same, for one who takes a map's text too.
     pub fn parse_held(text: &[u8]) -> Result<Self, ParseError> {
         match Self::parse(text) {
-            Err(ParseError::IsMap) => text::map::parse(text),
+            Err(ParseError::IsMap) => map::parse(text),
             parsed => parsed,
         }
     }
@@ -408,7 +412,7 @@ impl UnverifiedLean {
     /// Joins it with the text of its annex. A document of format 1 needs none.
     pub fn with_annex(&self, annex: &[u8]) -> Result<UnverifiedDocument, ParseError> {
         match self.annex {
-            None => text::v1::parse(self.text()),
+            None => parse_v1(self.text()),
             Some(named) if named == Digest::of(annex) => {
                 UnverifiedDocument::join(self.clone(), text::annex::parse(&self.body, annex)?)
             }
@@ -456,7 +460,7 @@ impl UnverifiedLean {
         match (self.text.get(), self.map()) {
             (Some(text), _) => Box::new(std::iter::once(text.clone())),
             (None, Some(map)) => Box::new(text::pieces(
-                text::map::head(map),
+                map::head(map),
                 map.entries().read_all(),
                 signatures,
             )),
@@ -472,4 +476,19 @@ impl UnverifiedLean {
         self.text_pieces()
             .try_for_each(|piece| out.write_all(&piece))
     }
+}
+
+pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
+    let mut reader = read(bytes, Form::List)?;
+    LeanEntry::name_families(&mut reader.body.entries);
+    let document = UnverifiedLean::new(reader.body, reader.annex, reader.signatures);
+    check_spelling(bytes, document.text_pieces())?;
+    Ok(document)
+}
+
+fn parse_v1(bytes: &[u8]) -> Result<UnverifiedDocument, ParseError> {
+    let (body, signatures) = text::v1::read(bytes)?;
+    let document = UnverifiedDocument::new(body, signatures);
+    check_spelling(bytes, [document.to_text()])?;
+    Ok(document)
 }

@@ -5,15 +5,10 @@
 pub(crate) mod annex;
 mod entry_line;
 mod header;
-pub(crate) mod map;
 mod sink;
 pub(crate) mod v1;
 
-use std::{
-    borrow::Borrow,
-    iter::Peekable,
-    str::{FromStr, Split},
-};
+use std::{borrow::Borrow, iter::Peekable, str::FromStr};
 
 use bytes::Bytes;
 
@@ -25,12 +20,16 @@ pub(crate) use self::{
     sink::{Hashed, Sink},
 };
 use crate::{
-    Body, Digest, Endorsement, FieldError, Form, Format, LeanBody, LeanEntry, Role, UnknownLine,
-    UnverifiedLean,
+    Body, Digest, Endorsement, Extension, FieldError, Form, Format, LeanBody, LeanEntry, Role,
+    UnknownLine,
+    field::{Fields, is_words},
+    form::MapError,
     limits::{MAX_DOCUMENT_BYTES, MAX_ENTRIES, MAX_LINE_BYTES, MAX_OTHER_LINES},
 };
 
 const FIRST_WORD: &str = "lanternway-directory";
+
+pub(crate) const MAP_WORD: &str = "lanternway-map";
 
 /// Why text is not a document, or not its annex.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,7 +56,7 @@ pub enum ParseError {
     #[error("it is only a map, which lacks the relays' ids and keys")]
     IsMap,
     #[error(transparent)]
-    Map(#[from] crate::parts::MapError),
+    Map(#[from] MapError),
 }
 
 /// Writes all of a document but its signatures.
@@ -131,20 +130,12 @@ pub(crate) fn format_of(bytes: &[u8]) -> Result<Format, ParseError> {
         Some(1) => Ok(Format::V1),
         Some(2) => Ok(Format::V2),
         Some(newer @ 3..) => Err(ParseError::NewerFormat(newer)),
-        _ if map::is_map(bytes) => Err(ParseError::IsMap),
+        _ if is_map(bytes) => Err(ParseError::IsMap),
         _ => Err(ParseError::NotADocument),
     }
 }
 
-pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
-    let mut reader = read(bytes, Form::List)?;
-    LeanEntry::name_families(&mut reader.body.entries);
-    let document = UnverifiedLean::new(reader.body, reader.annex, reader.signatures);
-    check_spelling(bytes, document.text_pieces())?;
-    Ok(document)
-}
-
-fn read(bytes: &[u8], form: Form) -> Result<Reader, ParseError> {
+pub(crate) fn read(bytes: &[u8], form: Form) -> Result<Reader, ParseError> {
     let mut reader = Reader {
         body: Body::default().with_entries(Vec::new()),
         annex: Digest::default(),
@@ -198,10 +189,11 @@ fn read_lines_after<'a>(
     Ok(())
 }
 
-struct Reader {
-    body: LeanBody,
-    annex: Digest,
-    signatures: Vec<Endorsement>,
+/// What a text of format 2 says. Its spelling has yet to be checked.
+pub(crate) struct Reader {
+    pub body: LeanBody,
+    pub annex: Digest,
+    pub signatures: Vec<Endorsement>,
 }
 
 impl Reader {
@@ -234,6 +226,14 @@ impl Reader {
     }
 }
 
+impl FromStr for Extension {
+    type Err = FieldError;
+
+    fn from_str(text: &str) -> Result<Self, FieldError> {
+        Self::read(text, is_unknown_line)
+    }
+}
+
 /// Whether this line is well formed, and has a keyword that this release doesn't know.
 pub(crate) fn is_unknown_line(line: &str) -> bool {
     let keyword = line.split(' ').next().unwrap_or_default();
@@ -250,12 +250,6 @@ pub(crate) fn is_unknown_line(line: &str) -> bool {
         && is_words(line)
 }
 
-/// Whether this is words of printable ASCII, with one space between each and the next.
-pub(crate) fn is_words(text: &str) -> bool {
-    let is_word = |word: &str| !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_graphic());
-    text.split(' ').all(is_word)
-}
-
 /// The lines after the first, without their ends.
 fn numbered_lines(bytes: &[u8]) -> impl Iterator<Item = Result<(usize, &str), ParseError>> {
     let lines = bytes.split_inclusive(|byte| *byte == b'\n');
@@ -269,7 +263,7 @@ fn numbered_lines(bytes: &[u8]) -> impl Iterator<Item = Result<(usize, &str), Pa
     })
 }
 
-fn check_spelling(
+pub(crate) fn check_spelling(
     read: &[u8],
     written: impl IntoIterator<Item: AsRef<[u8]>>,
 ) -> Result<(), ParseError> {
@@ -288,49 +282,6 @@ fn check_spelling(
     (at == read.len()).then_some(()).ok_or_else(|| fault_at(at))
 }
 
-/// The space-separated fields of a line.
-pub(crate) struct Fields<'a>(Peekable<Split<'a, char>>);
-
-impl<'a> Fields<'a> {
-    /// Reads a line, refusing fields that `read` leaves over.
-    pub(crate) fn whole<T>(
-        line: &'a str,
-        read: impl FnOnce(&mut Self) -> Result<T, FieldError>,
-    ) -> Result<T, FieldError> {
-        let mut fields = Self(line.split(' ').peekable());
-        let value = read(&mut fields)?;
-        fields.0.next().map_or(Ok(value), |extra| {
-            Err(FieldError::new("the end of the line", extra))
-        })
-    }
-
-    pub(crate) fn next<T: FromStr>(&mut self, expected: &'static str) -> Result<T, FieldError> {
-        let word = self.word();
-        word.parse().map_err(|_| FieldError::new(expected, word))
-    }
-
-    pub(crate) fn is_done(&mut self) -> bool {
-        self.0.peek().is_none()
-    }
-
-    /// Passes the next word if it is this one.
-    fn take(&mut self, word: &str) -> bool {
-        self.0.next_if_eq(&word).is_some()
-    }
-
-    /// The words that are left, each after its space.
-    fn rest(&mut self) -> String {
-        self.0.by_ref().flat_map(|word| [" ", word]).collect()
-    }
-
-    fn optional<T: FromStr>(&mut self, expected: &'static str) -> Result<Option<T>, FieldError> {
-        if self.take("-") {
-            return Ok(None);
-        }
-        self.next(expected).map(Some)
-    }
-
-    fn word(&mut self) -> &'a str {
-        self.0.next().unwrap_or_default()
-    }
+fn is_map(bytes: &[u8]) -> bool {
+    (bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)).starts_with(MAP_WORD.as_bytes())
 }

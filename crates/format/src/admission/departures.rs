@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Body, Descriptor, Fingerprint, Network, Period, Timestamp, limits::MAX_LINE_BYTES, revision,
+    Body, Descriptor, Fingerprint, Network, Period, Timestamp, descriptor, limits::MAX_LINE_BYTES,
+    revision,
 };
 
 const LEFT: &str = "left ";
@@ -97,7 +98,7 @@ impl Edition {
         Self {
             relay: descriptor.profile.identity.id(),
             revision: descriptor.profile.revision,
-            signed: revision::signed_at(network, descriptor).unwrap_or(descriptor.published),
+            signed: descriptor::signed_at(network, descriptor).unwrap_or(descriptor.published),
         }
     }
 }

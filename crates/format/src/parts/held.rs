@@ -1,33 +1,9 @@
 //! A document of which only the map is held.
 
-use std::{fmt, ops::Deref};
-
-use serde::{Deserialize, Serialize};
+use std::ops::Deref;
 
 use super::{Map, Midstate, Ties};
-use crate::{Digest, Hash256, LeanDocument, UnverifiedLean, Verified};
-
-/// How much of a document is held, or sent.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-#[serde(rename_all = "lowercase")]
-pub enum Form {
-    /// The whole list.
-    #[default]
-    List,
-    /// Its [`Map`].
-    Map,
-}
-
-impl fmt::Display for Form {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Self::List => "list",
-            Self::Map => "map",
-        })
-    }
-}
+use crate::{Digest, Hash256};
 
 /// A map, and what ties it to its document's digest.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,29 +49,5 @@ impl Deref for HeldMap {
 
     fn deref(&self) -> &Map {
         &self.map
-    }
-}
-
-impl UnverifiedLean {
-    /// How much of it is held.
-    pub fn form(&self) -> Form {
-        self.map().map_or(Form::List, |_| Form::Map)
-    }
-
-    /// The same document as a map. `None` unless it ends with a true `parts` line.
-    pub fn to_map(&self) -> Option<Self> {
-        if self.map().is_some() {
-            return Some(self.clone());
-        }
-        let (midstate, list) = (Midstate::of(self)?, self.unverified_body());
-        let held = HeldMap::new(Map::of(list), list.keys_root(), midstate);
-        Some(Self::from_map(held, self.signatures().into())).filter(|map| map == self)
-    }
-}
-
-impl LeanDocument {
-    /// The same document as a map. `None` unless it ends with a true `parts` line.
-    pub fn to_map(&self) -> Option<Self> {
-        self.0.to_map().map(Verified)
     }
 }

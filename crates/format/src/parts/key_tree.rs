@@ -2,6 +2,7 @@
 
 use crate::{
     Fingerprint, Hash256, LeanEntry, MAX_ENTRIES, PublicKey,
+    extras::listed_key,
     limits::MAX_LINE_BYTES,
     merkle::{self, Tree},
 };
@@ -30,6 +31,11 @@ impl EntryKeys {
 
     pub(super) fn leaf(&self) -> [&[u8]; 3] {
         [&self.id.0, &self.onion_key.0, self.lines.as_bytes()]
+    }
+
+    /// As listed.
+    pub fn second_key(&self) -> Option<PublicKey> {
+        listed_key(&self.lines)
     }
 }
 

@@ -12,8 +12,8 @@ use std::{
 pub use self::builder::MapBuilder;
 pub(super) use self::table::Table;
 use crate::{
-    Entries, EntryView, Fingerprint, Hash256, LeanBody, LeanEntry, LeanFields, MAX_ENTRIES,
-    PublicKey, Role,
+    EntryView, Fingerprint, Hash256, LeanBody, LeanEntry, LeanFields, MAX_ENTRIES, PublicKey, Role,
+    form::MapError,
 };
 
 /// How every stand-in id starts. It is spelled `unknown+`.
@@ -46,18 +46,6 @@ struct Packed {
 }
 
 type Shelf = [OnceLock<LeanEntry>; SHELF_ENTRIES];
-
-/// Why entries are no map.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "each message names its fields")]
-pub enum MapError {
-    #[error("the map has more than {MAX_ENTRIES} entries")]
-    TooLarge,
-    #[error("the map's entries are not in order of address")]
-    Order,
-    #[error("two of the map's entries have one id")]
-    RepeatedId,
-}
 
 impl Map {
     /// That of a whole list.
@@ -101,12 +89,6 @@ impl Map {
     /// Its header, and its caches in order of id. It has no relays.
     pub fn body(&self) -> &Arc<LeanBody> {
         &self.0.body
-    }
-
-    /// Its relays and caches, in map order.
-    #[inline]
-    pub fn entries(&self) -> Entries<'_> {
-        Entries::Map(self)
     }
 
     /// The position of the entry that has this id here, where its [`KeyProof`](super::KeyProof) must hold.
@@ -172,6 +154,10 @@ impl Map {
         }
     }
 
+    fn unpack_all(&self) -> impl Iterator<Item = LeanEntry> {
+        (0..self.count()).map(|position| self.unpack(position))
+    }
+
     pub(crate) fn unpack(&self, position: usize) -> LeanEntry {
         if let Some(cache) = self.0.table.cache_at(position) {
             return cache.clone();
@@ -198,7 +184,7 @@ impl Map {
 
 impl PartialEq for Map {
     fn eq(&self, other: &Self) -> bool {
-        self.body() == other.body() && self.entries().read_all().eq(other.entries().read_all())
+        self.body() == other.body() && self.unpack_all().eq(other.unpack_all())
     }
 }
 
@@ -206,7 +192,7 @@ impl Eq for Map {}
 
 impl fmt::Debug for Map {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let entries = self.entries().read_all();
+        let entries = self.unpack_all();
         f.debug_list().entry(self.body()).entries(entries).finish()
     }
 }
@@ -249,7 +235,7 @@ fn address_number(ipv4: Option<SocketAddrV4>) -> u64 {
 }
 
 /// The indices of a whole list's entries, in map order.
-pub(super) fn order(entries: &[LeanEntry]) -> Vec<usize> {
+pub(crate) fn order(entries: &[LeanEntry]) -> Vec<usize> {
     let numbers = LeanEntry::walk(entries).map(|entry| address_number(entry.ipv4));
     let mut order: Vec<_> = numbers.zip(0usize..).collect();
     // The IPv4 address and its port nearly always decide.

@@ -1,9 +1,10 @@
 //! Finishing a body's SHA-256 without its text. `journal/design/the-parts-line.md` weighs this against a second signature.
 
+use bytes::Bytes;
 use sha2::block_api::compress256;
 
 use super::{KEYWORD, Parts};
-use crate::{Digest, Hash256, UnverifiedLean};
+use crate::{Digest, Hash256};
 
 const BLOCK_BYTES: usize = 64;
 
@@ -25,23 +26,21 @@ pub struct Midstate {
 }
 
 impl Midstate {
-    /// That of a document which ends with a `parts` line.
-    pub fn of(document: &UnverifiedLean) -> Option<Self> {
-        let line = document.unverified_body().parts_line()?;
-        let start_bytes = document.body_bytes() - line.len() - 2;
+    /// That of the first `start_bytes` of a text.
+    pub(crate) fn after(start_bytes: usize, pieces: impl Iterator<Item = Bytes>) -> Self {
         let (mut state, mut rest, mut left) = (FIRST_STATE, Vec::new(), start_bytes);
-        for piece in document.text_pieces() {
+        for piece in pieces {
             let piece = &piece[..piece.len().min(left)];
             left -= piece.len();
             rest.extend_from_slice(piece);
             compress256(&mut state, rest.as_chunks().0);
             rest.drain(..rest.len() / BLOCK_BYTES * BLOCK_BYTES);
         }
-        Some(Self {
+        Self {
             start_bytes: start_bytes as u32,
             state,
             rest,
-        })
+        }
     }
 
     /// The length of the body that starts so.

@@ -4,8 +4,7 @@
 use std::net::SocketAddr;
 
 use crate::{
-    Body, Entries, Entry, Extension, Fingerprint, LeanEntry, Listed, Period, entry::addresses,
-    limits::MAX_LINE_BYTES,
+    Body, Entry, Extension, Fingerprint, LeanEntry, Listed, Period, limits::MAX_LINE_BYTES,
 };
 
 const WORD: &str = "since=";
@@ -21,7 +20,7 @@ pub fn stated_since(entry: &impl Listed) -> Option<Period> {
     since(entry.extension())
 }
 
-fn since(extension: &Extension) -> Option<Period> {
+pub(crate) fn since(extension: &Extension) -> Option<Period> {
     let mut words = extension.words_and_lines().0.split(' ');
     words.find_map(|word| word.strip_prefix(WORD)?.parse().ok().map(Period))
 }
@@ -37,17 +36,6 @@ impl LeanEntry {
     /// Whether it has held its address since this period or before, as far as its list says.
     pub fn has_held_since(&self, period: Period) -> bool {
         stated_since(self) <= Some(period)
-    }
-}
-
-impl Entries<'_> {
-    /// The earliest period from this one on, since which a relay with this first address
-    /// [has held it](LeanEntry::has_held_since), if there is any such relay.
-    pub fn first_held(self, address: SocketAddr, from: Period) -> Option<Period> {
-        let there =
-            (self.relays()).filter(|it| addresses(it.ipv4, it.ipv6).next() == Some(address));
-        let held = there.map(|it| since(it.extension).unwrap_or(from).max(from));
-        held.min()
     }
 }
 

@@ -2,9 +2,10 @@
 
 use base64_simd::STANDARD_NO_PAD as BASE64;
 
-use super::{Fields, Sink, entry_line::Line, is_words, numbered_lines};
+use super::{Sink, entry_line::Line, numbered_lines};
 use crate::{
     Allowance, AnnexEntry, Body, Contact, Entry, FieldError, LeanBody, ParseError, Standing,
+    field::{Fields, is_words},
     limits::{MAX_ANNEX_BYTES, MAX_LINE_BYTES, MAX_OTHER_LINES, MAX_RETIRED},
 };
 

@@ -9,8 +9,7 @@ use std::{
 
 use base64_simd::STANDARD_NO_PAD as BASE64;
 
-use super::Fields;
-use crate::{Extension, FieldError, Flags, Height, LeanEntry, LeanFields, Role};
+use crate::{Extension, FieldError, Flags, Height, LeanEntry, LeanFields, Role, field::Fields};
 
 /// The spelling of each set of flags, by its bits.
 static FLAGS: LazyLock<[String; 256]> =

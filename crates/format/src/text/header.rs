@@ -3,11 +3,11 @@
 
 use std::io::Write as _;
 
-use super::{FIRST_WORD, Fields};
+use super::FIRST_WORD;
 use crate::{
     Body, Committee, Digest, DocumentId, Endorsement, FallbackKeys, FieldError, Handover,
     KeyCertificate, KeyRecord, Log, NextHandover, Period, PositionWeights, Random, RequiredVersion,
-    Revocation, Seat, UnknownLine, VoidPeriods,
+    Revocation, Seat, UnknownLine, VoidPeriods, field::Fields,
 };
 
 /// The keyword of the line that names the annex.

@@ -1,11 +1,9 @@
 //! Format 1, which stored documents may have. It has no annex: an entry's line holds all of it.
 
-use super::{
-    Fields, check_spelling, entry_line::Line, numbered_lines, read_header_line, read_signature,
-};
+use super::{entry_line::Line, numbered_lines, read_header_line, read_signature};
 use crate::{
-    Body, Entry, FieldError, Format, MAX_ENTRIES, ParseError, Profile, Role, Standing,
-    UnverifiedDocument, limits::MAX_OTHER_LINES,
+    Body, Endorsement, Entry, FieldError, Format, MAX_ENTRIES, ParseError, Profile, Role, Standing,
+    field::Fields, limits::MAX_OTHER_LINES,
 };
 
 pub(crate) fn render_entries(entries: &[Entry], out: &mut Vec<u8>) {
@@ -28,7 +26,7 @@ pub(crate) fn render_entries(entries: &[Entry], out: &mut Vec<u8>) {
     }
 }
 
-pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedDocument, ParseError> {
+pub(crate) fn read(bytes: &[u8]) -> Result<(Body, Vec<Endorsement>), ParseError> {
     let mut body = Body {
         format: Format::V1,
         ..Body::default()
@@ -56,9 +54,7 @@ pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedDocument, ParseError> {
             return Err(ParseError::TooLarge);
         }
     }
-    let document = UnverifiedDocument::new(body, signatures);
-    check_spelling(bytes, [document.to_text()])?;
-    Ok(document)
+    Ok((body, signatures))
 }
 
 fn read_entry(role: Role, fields: &mut Fields<'_>) -> Result<Entry, FieldError> {

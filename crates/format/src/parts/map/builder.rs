@@ -3,10 +3,10 @@
 use foldhash::HashMap;
 
 use super::{
-    Map, MapError, order,
+    Map, order,
     table::{Cache, Row, Table, Traits},
 };
-use crate::{Fingerprint, LeanBody, LeanEntry, Role, parts::without_parts_line};
+use crate::{Fingerprint, LeanBody, LeanEntry, Role, form::MapError, parts::without_parts_line};
 
 /// Takes entries in map order. A family may have any name that only its members share.
 #[derive(Default)]

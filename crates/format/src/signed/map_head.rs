@@ -2,38 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Midstate, Parts, header_hash};
-use crate::{AnyDocument, Digest, Endorsement, Hash256, LeanBody, LeanEntry, text};
-
-/// The length of an entry's line whose fields are all as short as they can be.
-const LEAST_LINE_BYTES: usize = 94;
-
-/// What ties a header to its document's digest. Nobody need vouch for it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Ties {
-    /// The [hash](super::Map::hash) of the map.
-    pub map: Hash256,
-    /// The [root](super::KeyTree::root) of the keys.
-    pub keys: Hash256,
-    /// The hash of the text that isn't held.
-    pub midstate: Midstate,
-}
-
-impl Ties {
-    /// The digest of the document that commits to them and to this header.
-    pub(super) fn digest(&self, header: &LeanBody) -> Digest {
-        self.midstate.finish(&Parts {
-            header: header_hash(header),
-            map: self.map,
-            keys: self.keys,
-        })
-    }
-
-    /// The most entries that a list of its length can have.
-    pub fn most_entries(&self) -> usize {
-        self.midstate.body_bytes() / LEAST_LINE_BYTES
-    }
-}
+use crate::{AnyDocument, Digest, Endorsement, LeanBody, LeanEntry, parts::Ties, text};
 
 /// All of a map but its entries, which is enough to check the signatures. A few hundred bytes can describe
 /// 100,000 entries, so a reader checks those first. See `journal/design/a-map-is-verified-before-it-is-expanded.md`.
