@@ -4,71 +4,15 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, Body, DescriptorError, Digest, Endorsement, EndorsementError, Entry, Epoch,
-    Format, Handover, HandoverError, Height, KeyCertificate, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD,
-    MAX_DESCRIPTOR_BYTES, Network, Period, PublicKey, Revoked, Seat, Signature, SignedDescriptor,
-    Statement, Trust, Voidings, binary,
+    BatchHeader, Body, DescriptorError, Digest, Endorsement, EndorsementError, Epoch, Format,
+    Handover, HandoverError, Height, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, MAX_DESCRIPTOR_BYTES,
+    PublicKey, Revoked, Seat, Signature, SignedDescriptor, Statement, Trust, Voidings, binary,
 };
-use lanternway_merge::CERTIFICATE_DOCUMENTS;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     context::Context,
-    message::{Acceptance, Batch, Certificate},
+    message::{Acceptance, Batch, Certificate, Date, Dated},
 };
-
-/// How many hand-overs a certificate outlives.
-///
-/// An authority that has left may not guard its keys, so each hand-over can add one to the keys
-/// that liars hold. After two, a certificate still needs two honest acceptances. Two are also
-/// enough: a committee hands over only once one of its documents is final, and that lists the
-/// upload.
-const EPOCHS_OF_LIFE: u32 = 2;
-
-/// When a batch was made. Its certificate's life is counted from each of the three.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "as in a batch's header")]
-pub struct Date {
-    pub epoch: Epoch,
-    pub height: Height,
-    pub period: Period,
-}
-
-impl Date {
-    /// The date of this batch.
-    pub fn of(header: &BatchHeader) -> Self {
-        Self {
-            epoch: header.epoch,
-            height: header.height,
-            period: header.period,
-        }
-    }
-
-    /// The oldest date that proves an upload in a vote on this parent, cast in this epoch.
-    ///
-    /// The height keeps an old upload from bringing back a relay that was dropped. The period keeps
-    /// keys that expired long ago from certifying anything today, since a key is judged by the
-    /// period that it signs for. Both are the parent's, so nothing expires during an outage.
-    pub fn oldest_on(parent: Option<&Body>, epoch: Epoch) -> Self {
-        let (height, period) = parent.map_or_else(Default::default, |it| (it.height, it.period));
-        Self {
-            epoch: Epoch(epoch.0.saturating_sub(EPOCHS_OF_LIFE)),
-            height: height.before(CERTIFICATE_DOCUMENTS),
-            period: Period(period.0.saturating_sub(CERTIFICATE_DOCUMENTS)),
-        }
-    }
-
-    /// Whether its batch may have been made on top of a document that is now void. Its height and epoch then
-    /// count that document, and can be ahead of the true ones.
-    pub(crate) fn may_follow_void(self, network: &Network) -> bool {
-        (network.file().void.iter()).any(|void| void.may_have_dated(self.period))
-    }
-
-    /// Whether it is in no way older than the other.
-    pub fn outlasts(self, other: Self) -> bool {
-        self.epoch >= other.epoch && self.height >= other.height && self.period >= other.period
-    }
-}
 
 /// What a vote's parent says of the certificates that the vote may rest on.
 #[derive(Clone, Default)]
@@ -104,50 +48,6 @@ impl Basis {
     fn revoked(&self, batch: Date) -> Revoked {
         let height = self.count(batch).height;
         Revoked::BeforeBatch(height.min(self.height.after(MAX_BATCH_LEAD).next()))
-    }
-}
-
-impl Context {
-    /// Whether a key has neither expired nor been revoked. Any other may be in anybody's hands.
-    pub fn key_counts(&self, identity: &PublicKey, key: &KeyCertificate) -> bool {
-        key.until > self.now.wall.as_secs() && !self.is_key_revoked(identity, key)
-    }
-
-    fn is_key_revoked(&self, identity: &PublicKey, key: &KeyCertificate) -> bool {
-        self.distrusted.has(identity, key) || self.trust.is_revoked(identity, key, Revoked::ByNow)
-    }
-
-    /// The height that counts for a batch, on our newest document.
-    pub fn counted_height(&self, batch: Date) -> Height {
-        let count = |body: &Body| body.voidings.counted_height(batch.period, batch.height);
-        self.newest_body().map_or(batch.height, count)
-    }
-
-    /// A height that the list had reached by this period.
-    pub fn least_height_in(&self, period: Period) -> Height {
-        (self.height()).before(self.newest_period().0.saturating_sub(period.0))
-    }
-
-    /// Whether the next document would have an upload of this date, had it been listed at once and never run.
-    pub fn would_still_list(&self, batch: Date) -> bool {
-        self.height().since(self.counted_height(batch)) < Entry::IDLE_DOCUMENTS
-    }
-}
-
-/// A descriptor, to be proved by a certificate that [outlasts](Date::outlasts) a date.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Dated {
-    /// The descriptor's digest.
-    pub descriptor: Digest,
-    /// The oldest that will do.
-    pub date: Date,
-}
-
-impl Dated {
-    /// In order, from the first to the last that this could satisfy. Not all between need be.
-    pub(crate) fn and_older(self) -> std::ops::RangeInclusive<Self> {
-        let date = Date::default();
-        Self { date, ..self }..=self
     }
 }
 

@@ -4,18 +4,21 @@
 //! Only the [`Authority`](crate::Authority) changes this, between its parts' turns. So a part never
 //! sees the committee or the newest document change in the middle of a rule.
 
+mod answers;
+mod distrusted;
+
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use lanternway_format::{
-    Body, Committee, Digest, Document, Epoch, Height, Network, Period, PublicKey, Revoked, Seat,
-    SignedDescriptor, Signer, Trust,
+    Body, Committee, Digest, Document, Entry, Epoch, Height, KeyCertificate, Network, Period,
+    Profile, PublicKey, Revoked, Seat, SignedDescriptor, Signer, Trust,
     admission::{Bar, Departures, Edition},
 };
 use lanternway_merge::{Contribution, Draw};
 
-use crate::{
-    Now, Timing, answers::Answers, merge_versions::MergeVersions, revocations::Distrusted,
-};
+use crate::{Now, Timing, merge_versions::MergeVersions, message::Date};
+use answers::Answers;
+pub(crate) use distrusted::Distrusted;
 
 /// Documents kept in memory: the newest, and those that a peer is likely still on.
 const RECENT_DOCUMENTS: usize = 2;
@@ -163,6 +166,11 @@ impl Context {
         self.newest().map(|document| &**document.body())
     }
 
+    /// The newest document's entry for this profile's key.
+    pub fn listed(&self, profile: &Profile) -> Option<&Entry> {
+        self.newest_body()?.entry(&profile.identity)
+    }
+
     pub fn newest_period(&self) -> Period {
         self.newest()
             .map_or(Period(0), |document| document.period())
@@ -206,5 +214,30 @@ impl Context {
         self.departures = Departures::of(document.body());
         self.documents.push_front(document);
         self.documents.truncate(RECENT_DOCUMENTS);
+    }
+
+    /// Whether a key has neither expired nor been revoked. Any other may be in anybody's hands.
+    pub fn key_counts(&self, identity: &PublicKey, key: &KeyCertificate) -> bool {
+        key.until > self.now.wall.as_secs() && !self.is_key_revoked(identity, key)
+    }
+
+    pub fn is_key_revoked(&self, identity: &PublicKey, key: &KeyCertificate) -> bool {
+        self.distrusted.has(identity, key) || self.trust.is_revoked(identity, key, Revoked::ByNow)
+    }
+
+    /// The height that counts for a batch, on our newest document.
+    pub fn counted_height(&self, batch: Date) -> Height {
+        let count = |body: &Body| body.voidings.counted_height(batch.period, batch.height);
+        self.newest_body().map_or(batch.height, count)
+    }
+
+    /// A height that the list had reached by this period.
+    pub fn least_height_in(&self, period: Period) -> Height {
+        (self.height()).before(self.newest_period().0.saturating_sub(period.0))
+    }
+
+    /// Whether the next document would have an upload of this date, had it been listed at once and never run.
+    pub fn would_still_list(&self, batch: Date) -> bool {
+        self.height().since(self.counted_height(batch)) < Entry::IDLE_DOCUMENTS
     }
 }

@@ -196,11 +196,21 @@ impl Effects {
     }
 
     pub fn store_sealed(&mut self, record: Record, sealed: Bytes) {
-        self.act(record.into_action(Some(sealed)));
+        self.write(record, Some(sealed));
     }
 
     pub fn forget(&mut self, record: Record) {
-        self.act(record.into_action(None));
+        self.write(record, None);
+    }
+
+    fn write(&mut self, record: Record, value: Option<Bytes>) {
+        let (holds_round, (place, key)) = (record.holds_round(), record.into_name());
+        self.act(Action::Store {
+            place,
+            key,
+            value,
+            holds_round,
+        });
     }
 
     pub fn emit(&mut self, event: Event) {

@@ -16,21 +16,21 @@ use lanternway_format::Period;
 
 use crate::{
     Waiting,
-    catch_up::CatchUp,
     message::{Recall, Tenure},
 };
 
-pub(crate) enum Phase {
+/// It holds the [catch-up](crate::catch_up) without knowing it, since that reads parts which take these tokens.
+pub(crate) enum Phase<CatchUp> {
     /// It knows that it lacks some of its seat's promises.
-    Lost(Recovery),
+    Lost(Recovery<CatchUp>),
     /// It has started, and peers have yet to show that it lacks none.
-    CatchingUp(Recovery),
+    CatchingUp(Recovery<CatchUp>),
     Ready(Ready),
     Displaced(Displaced),
 }
 
 /// The way to [`Ready`].
-pub(crate) struct Recovery {
+pub(crate) struct Recovery<CatchUp> {
     /// `None` once enough peers have answered. It may still wait for their clocks, or a founder for the fallbacks.
     catch_up: Option<CatchUp>,
     journal: Journal,
@@ -60,22 +60,13 @@ pub(crate) enum Journal {
     GivenUp,
 }
 
-impl Phase {
+impl<CatchUp> Phase<CatchUp> {
     pub fn recovering(recall: Recall, catch_up: CatchUp, journal: Journal) -> Self {
         let catch_up = Some(catch_up);
         match recall.is_lost() {
             true => Self::Lost(Recovery { catch_up, journal }),
             false => Self::CatchingUp(Recovery { catch_up, journal }),
         }
-    }
-
-    /// Starts to catch up anew.
-    pub fn begin(&mut self, recall: Recall, mut catch_up: CatchUp, journal: Journal) {
-        // The operator may have given the order before we knew that we were lost, or had a seat.
-        if self.catch_up().is_some_and(CatchUp::has_given_up) {
-            catch_up.give_up_peers();
-        }
-        *self = Self::recovering(recall, catch_up, journal);
     }
 
     /// Ends its catch-up if that has come to its end, and returns whether it did.
@@ -130,14 +121,14 @@ impl Phase {
         self.recovery_mut()?.catch_up.as_mut()
     }
 
-    fn recovery(&self) -> Option<&Recovery> {
+    fn recovery(&self) -> Option<&Recovery<CatchUp>> {
         match self {
             Self::Lost(recovery) | Self::CatchingUp(recovery) => Some(recovery),
             Self::Ready(_) | Self::Displaced(_) => None,
         }
     }
 
-    fn recovery_mut(&mut self) -> Option<&mut Recovery> {
+    fn recovery_mut(&mut self) -> Option<&mut Recovery<CatchUp>> {
         match self {
             Self::Lost(recovery) | Self::CatchingUp(recovery) => Some(recovery),
             Self::Ready(_) | Self::Displaced(_) => None,

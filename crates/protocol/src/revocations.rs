@@ -6,59 +6,17 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Digest, Document, KeyCertificate, Network, PublicKey, Seat};
+use lanternway_format::{Document, KeyCertificate, PublicKey, Seat};
 
 use crate::{
-    Message, Signed, Stored,
+    Message, Stored,
     context::Context,
     effects::Effects,
     offence::{Offence, require},
     records::{self, REVOKED, REVOKING, StartError},
 };
 
-/// For each authority, the lowest serial that we have never heard to be revoked, whether from a
-/// certificate or from any document, even one that was passed over or lost with the disk.
-///
-/// Peers may know less, so this must never make us refuse a document or what a peer gathered. It only
-/// keeps such a key out of the counts by which we ourselves commit, or take up a hand-over. Six honest
-/// authorities need no such key.
-#[derive(Default)]
-pub(crate) struct Distrusted {
-    heard: BTreeMap<PublicKey, u32>,
-    /// What documents have said. Only this is stored, since a liar can issue certificates without end.
-    recorded: BTreeMap<PublicKey, u32>,
-}
-
-impl Distrusted {
-    /// A key folder may have served in a rehearsal, whose serials say nothing of this network's keys.
-    pub fn restore(network: &Network, stored: &Stored) -> Result<Self, StartError> {
-        let record: Option<(Digest, _)> = records::read(stored, REVOKED)?;
-        let ours = record.filter(|(id, _)| *id == network.id());
-        Ok(Self {
-            heard: BTreeMap::new(),
-            recorded: ours.map(|(_, recorded)| recorded).unwrap_or_default(),
-        })
-    }
-
-    pub fn heard(&self) -> &BTreeMap<PublicKey, u32> {
-        &self.heard
-    }
-
-    pub fn has(&self, identity: &PublicKey, key: &KeyCertificate) -> bool {
-        let below = self.heard.get(identity).max(self.recorded.get(identity));
-        below.is_some_and(|below| key.serial < *below)
-    }
-}
-
 impl Context {
-    /// Whether we have heard that the key of this signature is revoked.
-    pub fn distrusts(&self, signed: &Signed) -> bool {
-        let committee = self.trust.committee_at(signed.claim.epoch);
-        let member = committee.and_then(|committee| committee.member(signed.seat()));
-        let key = &signed.endorsement.certificate;
-        member.is_some_and(|member| self.distrusted.has(&member.identity, key))
-    }
-
     /// Remembers the revocations of a document whose committee we know.
     pub fn distrust_revoked(&mut self, effects: &mut Effects, document: &Document) {
         let (body, recorded) = (document.body(), &mut self.distrusted.recorded);

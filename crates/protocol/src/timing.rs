@@ -1,8 +1,8 @@
-//! Every wait in the protocol, as a share of the period.
+//! The two clocks, and every wait in the protocol as a share of the period.
 
 use std::time::Duration;
 
-use lanternway_format::Schedule;
+use lanternway_format::{Schedule, Timestamp};
 
 /// The protocol's waits. The figures are for a period of 60 s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,4 +44,13 @@ impl Timing {
             upload: Duration::from_secs(10),
         }
     }
+}
+
+/// The two clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// The system clock, which may be wrong and may step.
+    pub wall: Timestamp,
+    /// Time since any fixed instant. Never goes back.
+    pub monotonic: Duration,
 }

@@ -10,9 +10,9 @@ use crate::{
     Signed, Stored, Topic,
     context::Context,
     effects::Effects,
+    message::{Number, Tenure},
     offence::{Offence, require},
     records::{self, StartError, WITNESSED},
-    tenure::{Number, Tenure},
 };
 
 #[derive(Default, Serialize, Deserialize)]

@@ -8,8 +8,7 @@ use super::Authority;
 use crate::{
     Message,
     catch_up::CatchUp,
-    message::{Past, Recall},
-    tenure::{Number, Tenure},
+    message::{Number, Past, Recall, Tenure},
 };
 
 /// The members that have shown a newcomer its number since it last began to ask, each with its own number.
@@ -26,7 +25,7 @@ impl Authority {
         }
         self.register_ahead();
         let (cx, effects) = (&self.cx, &mut self.effects);
-        let knowledge = (&self.held, &self.witness);
+        let knowledge = (self.uploads.held(), &self.witness);
         let since = self.phase.catch_up().and_then(CatchUp::ahead_since);
         let is_due = match (since, self.phase.catch_up_mut()) {
             (Some(since), Some(ahead)) => {
@@ -48,7 +47,7 @@ impl Authority {
                 effects.send_to(&cx.peers(), Message::Tenure(tenure));
             }
             let ahead = CatchUp::ahead(self.nonces.next(), cx.now.monotonic);
-            (self.phase).begin(self.memory.recall(), ahead, self.phase.journal());
+            self.replace_catch_up(ahead, self.phase.journal());
         }
     }
 

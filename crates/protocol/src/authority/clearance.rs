@@ -37,7 +37,7 @@ impl Clearance {
 impl Authority {
     /// Our word that we know of none. One that isn't ready may have forgotten.
     fn clearing_word(&self) -> Option<Voided> {
-        let (cx, undone) = (&self.cx, &self.held.undone);
+        let (cx, undone) = (&self.cx, self.uploads.undone());
         let has_void = !cx.network().file().void.is_empty();
         (has_void && self.phase.ready().is_ok() && undone.is_empty(cx))
             .then(|| undone.tell(cx, None))

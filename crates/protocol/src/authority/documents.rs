@@ -6,7 +6,7 @@ use super::{
     Authority,
     seating::{Expectation, handovers_in},
 };
-use crate::{Action, Offence, Work};
+use crate::{Action, Offence};
 
 impl Authority {
     /// Publishes a peer's document, unless the round puts it off.
@@ -101,16 +101,6 @@ impl Authority {
         self.memory.adopted(cx, effects);
         self.witness.note_votes(cx, self.round.vote_claims());
         self.witness.store(cx, effects);
-        effects.timed(cx.newest_period(), Work::Adopt, |effects| {
-            self.held
-                .prune(cx, effects, &mut self.reserve, &self.ledger.signatures);
-            self.reposter
-                .start_again(cx, &self.held, &self.reserve, &self.ledger.signatures);
-            self.stamper.handle_document(cx, &self.held);
-            self.spreader.start_again(cx, effects, &self.held);
-            self.ledger.handle_document(cx, effects, &self.held);
-        });
-        self.origin.handle_document(cx);
-        self.acceptor.handle_document();
+        self.uploads.handle_document(cx, effects);
     }
 }

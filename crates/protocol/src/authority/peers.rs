@@ -61,7 +61,7 @@ impl Authority {
         for (identity, peer) in &mut self.peers {
             if peer.is_owed_roll && !self.round.is_vote_held_by(&self.cx, identity) {
                 peer.is_owed_roll = false;
-                self.spreader.repeat(&mut self.effects, *identity);
+                self.uploads.repeat_roll(&mut self.effects, *identity);
             }
         }
     }

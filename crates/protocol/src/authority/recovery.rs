@@ -8,10 +8,9 @@ use super::{Authority, messages::may_answer};
 use crate::{
     Event, Loss, Message,
     catch_up::CatchUp,
-    message::{Dated, Past, Recall},
+    message::{Dated, Number, Past, Recall, Tenure},
     offence::{Offence, require},
     phase::{Displaced, Journal, Phase},
-    tenure::{Number, Tenure},
     uploads::Rate,
     witness,
 };
@@ -69,8 +68,8 @@ impl Authority {
         let has_newest = cx.newest_period() >= cx.network().schedule().round_at(cx.now.wall);
         let may_lack_document = !has_newest && awaits_fallbacks;
         let has_caught_up = |catch_up: &mut CatchUp| {
-            catch_up.keep_to_undone(cx, &self.held.undone);
-            let knowledge = (&self.held, &self.witness);
+            catch_up.keep_to_undone(cx, self.uploads.undone());
+            let knowledge = (self.uploads.held(), &self.witness);
             catch_up.tick(
                 cx,
                 effects,
@@ -82,9 +81,7 @@ impl Authority {
         };
         if self.phase.end_catch_up(has_caught_up) {
             effects.emit(Event::CaughtUp);
-            self.spreader.start_again(cx, effects, &self.held);
-            self.reposter
-                .start_again(cx, &self.held, &self.reserve, &self.ledger.signatures);
+            self.uploads.handle_caught_up(cx, effects);
         }
         // A founder is lost if a document that it doubts is true.
         let is_founder = self.memory.recall() == Recall::Blank;
@@ -266,10 +263,18 @@ impl Authority {
         self.begin_catch_up(journal);
     }
 
+    pub(super) fn replace_catch_up(&mut self, mut catch_up: CatchUp, journal: Journal) {
+        // The operator may have given the order before we knew that we were lost, or had a seat.
+        if self.phase.catch_up().is_some_and(CatchUp::has_given_up) {
+            catch_up.give_up_peers();
+        }
+        self.phase = Phase::recovering(self.memory.recall(), catch_up, journal);
+    }
+
     pub(super) fn begin_catch_up(&mut self, journal: Journal) {
         let nonce = self.nonces.next();
-        let catch_up = CatchUp::of_seat(&self.cx, nonce, &self.memory, &self.held.undone);
-        self.phase.begin(self.memory.recall(), catch_up, journal);
+        let catch_up = CatchUp::of_seat(&self.cx, nonce, &self.memory, self.uploads.undone());
+        self.replace_catch_up(catch_up, journal);
         self.sign_tenure();
         if let Some(number) = self.memory.number() {
             self.effects.emit(Event::Number(number));
@@ -307,7 +312,7 @@ impl Authority {
         let question = (nonce, cx.newest_period());
         let uploads = match peer.named.take() {
             Some((nonce, newest, uploads)) if (nonce, newest) == question => uploads,
-            _ => (self.reposter).hand_on(self.held.for_catch_up(cx, seat, is_lost)),
+            _ => self.uploads.for_catch_up(cx, seat, is_lost),
         };
         if self.memory.recall() == Recall::Kept {
             peer.named = Some((nonce, cx.newest_period(), uploads.clone()));
@@ -317,7 +322,7 @@ impl Authority {
         let bytes = uploads.len() * size_of::<Digest>();
         *next = (*next).max(cx.after(Rate::of_a_connection(cx).time_for(bytes)));
         self.witness.note_votes(cx, self.round.vote_claims());
-        let newcomer = self.held.undone.only_newcomer(cx, from);
+        let newcomer = self.uploads.undone().only_newcomer(cx, from);
         let mut tenures = self.witness.tenures(cx, &from, newcomer);
         tenures.extend(self.tenure.filter(|_| self.phase.ready().is_ok()));
         let past = Past {
@@ -326,13 +331,11 @@ impl Authority {
             number: self.memory.number(),
             tenures,
             vote: self.witness.vote_of(&from),
-            voided: self.held.undone.tell(cx, self.seating.pending()),
+            voided: self.uploads.undone().tell(cx, self.seating.pending()),
         };
         let newest = cx.newest().map(|document| document.id());
         // Release 0.5.1 asks for our acceptances between rounds, if we say that we have left them out.
-        let accepted = self
-            .forgotten
-            .accepted(cx, &self.held, &self.ledger.signatures);
+        let accepted = self.uploads.accepted(cx);
         let answer = match accepted.is_some_and(|it| it.is_empty()) {
             true => Message::Holdings {
                 nonce,
@@ -358,9 +361,7 @@ impl Authority {
         if self.phase.ready().is_ok()
             && cx.committee.seat_of(&to).is_some()
             && may_answer(cx, next)
-            && let Some(accepted) = self
-                .forgotten
-                .accepted(cx, &self.held, &self.ledger.signatures)
+            && let Some(accepted) = self.uploads.accepted(cx)
         {
             if is_lost {
                 self.memory.note_loss(cx, &mut self.effects);
@@ -402,6 +403,13 @@ impl Authority {
         };
         self.peers.entry(from).or_default().newest = newest;
         let newest = newest.map_or(Period(0), |id| id.period);
-        catch_up.handle_holdings(&self.cx, &self.held, from, (nonce, newest), uploads, past)
+        catch_up.handle_holdings(
+            &self.cx,
+            self.uploads.held(),
+            from,
+            (nonce, newest),
+            uploads,
+            past,
+        )
     }
 }

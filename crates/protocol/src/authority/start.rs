@@ -10,7 +10,7 @@ use crate::{
     bodies::Coded,
     catch_up::CatchUp,
     clock::Clocks,
-    context::Context,
+    context::{Context, Distrusted},
     effects::Effects,
     fetch::Fetcher,
     memory::Memory,
@@ -20,12 +20,9 @@ use crate::{
     phase::Phase,
     proofs::Proofs,
     records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError, VOTE},
-    revocations::{Distrusted, Revocations},
+    revocations::Revocations,
     round::Round,
-    uploads::{
-        Acceptor, Holdings, Ledger, Origin, Refill, Reposter, Reserve, Signatures, Spreader,
-        Stamper, Undone, previous_release,
-    },
+    uploads::{Undone, Uploads},
     witness::Witness,
 };
 
@@ -76,15 +73,8 @@ impl Authority {
         let last_vote = records::read::<SignedVote>(&stored, VOTE)?;
         let entered = last_vote.map_or(entered, |vote| entered.max(vote.signed.claim.period));
         let (undone, has_seat_back) = Undone::restore(&cx, &stored, &voided)?;
-        let mut held = Holdings::restore(&cx, &mut effects, &stored, undone)?;
-        let forgotten = previous_release::order::Forgotten::restore(&mut effects, &stored)?;
-        previous_release::order::migrate(&mut effects, &mut stored)?;
-        let mut signatures = Signatures::restore(&stored)?;
-        let reserve = Reserve::restore(&cx, &mut effects, &stored, &mut held, &mut signatures)?;
-        let mut reposter = Reposter::default();
-        reposter.start_again(&cx, &held, &reserve, &signatures);
-        let ledger = Ledger::restore(&cx, &mut effects, &stored, &held, signatures)?;
-        let catch_up = CatchUp::of_seat(&cx, nonces.next(), &memory, &held.undone);
+        let uploads = Uploads::restore(&cx, &mut effects, &mut stored, undone)?;
+        let catch_up = CatchUp::of_seat(&cx, nonces.next(), &memory, uploads.undone());
         let mut authority = Self {
             clocks: Clocks::restore(&cx, &mut effects, &stored, is_restart)?,
             seating,
@@ -106,16 +96,7 @@ impl Authority {
             round,
             must_recount: false,
             reported: Reported::default(),
-            origin: Origin::default(),
-            acceptor: Acceptor::default(),
-            ledger,
-            held,
-            reserve,
-            refill: Refill::restore(&stored)?,
-            forgotten,
-            reposter,
-            stamper: Stamper::restore(&cx, &stored)?,
-            spreader: Spreader::default(),
+            uploads,
             fetcher: Fetcher::default(),
             coded: Coded::default(),
             parts: Parts::default(),

@@ -7,13 +7,12 @@ use crate::{
     Loss, StoragePlace, Stored,
     context::Context,
     effects::Effects,
-    message::{Recall, SignedVote},
+    message::{Number, Recall, SignedVote},
     phase::Journal,
     records::{
         self, COPIED, ENTERED, FIRST_ROUND, JOURNALED_MARKER, MARKER, MEMORY, REGISTERED,
         StartError, VOTE,
     },
-    tenure::Number,
 };
 
 /// What the other two places and the driver say of the data folder.

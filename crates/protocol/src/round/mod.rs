@@ -47,7 +47,7 @@ use crate::{
     offence::{Offence, require},
     phase,
     records::{self, BODY, ROUND, Record, StartError, VOTE},
-    uploads::{Holdings, Proof, Spreader},
+    uploads::{Proof, Uploads},
 };
 use claims::Claims;
 pub(crate) use inherited::Inherited;
@@ -301,8 +301,7 @@ impl Round {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        held: &Holdings,
-        spreader: &Spreader,
+        uploads: &Uploads,
         fetcher: &mut Fetcher,
     ) {
         self.journal_prepared_bodies(cx, effects);
@@ -313,7 +312,7 @@ impl Round {
         let body = |digest| bodies.get(&digest).map(|(body, _)| body);
         effects.timed(self.progress.period, Work::Check, |effects| {
             self.votes
-                .tick(cx, effects, (held, spreader), fetcher, &wanted, body)
+                .tick(cx, effects, uploads, fetcher, &wanted, body)
         });
         self.note_usable(cx);
     }

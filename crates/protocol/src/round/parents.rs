@@ -66,3 +66,7 @@ pub(super) fn parent_of(vote: &Signed) -> Option<Period> {
         _ => None,
     }
 }
+
+pub(super) fn is_on_older_parent(cx: &Context, vote: &Signed) -> bool {
+    parent_of(vote).is_some_and(|parent| parent < cx.newest_period())
+}

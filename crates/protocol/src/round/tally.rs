@@ -11,7 +11,7 @@ use lanternway_format::{
 };
 use lanternway_merge::{Vote, VoteError};
 
-use super::votes::is_on_older_parent;
+use super::parents::is_on_older_parent;
 use crate::{
     Evidence, EvidenceError, Signed, Work,
     certified::Basis,
@@ -20,7 +20,7 @@ use crate::{
     evidence,
     fetch::{Fetcher, MAX_FETCH_ITEMS},
     message::{Date, Dated, Item, SignedVote},
-    uploads::{Bundle, Holdings, Lacking, Proof, Spreader},
+    uploads::{Bundle, Holdings, Lacking, Proof, Uploads},
 };
 
 pub(super) struct Wanted {
@@ -132,7 +132,7 @@ impl Votes {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        (holdings, spreader): (&Holdings, &Spreader),
+        uploads: &Uploads,
         fetcher: &mut Fetcher,
         wanted: &[Wanted],
         body: impl Fn(Digest) -> Option<&'a UnverifiedDocument>,
@@ -180,8 +180,7 @@ impl Votes {
                         let body = parent.as_ref().map(|parent| &**parent.unverified_body());
                         let date = Date::oldest_on(body, signed.claim.epoch);
                         let voter = cx.identity_of(signed.seat());
-                        let named =
-                            spreader.in_order_of_certificate(holdings, voter, &vote.uploads);
+                        let named = uploads.in_order_of_certificate(voter, &vote.uploads);
                         let mut missing = Lacking::default();
                         missing.extend(named.map(|descriptor| Dated { descriptor, date }));
                         State::Open(Open {
@@ -199,7 +198,7 @@ impl Votes {
                 };
             }
             if let State::Open(open) = &mut held.state {
-                let missing = match open.complete(cx, holdings, &mut self.proofs) {
+                let missing = match open.complete(cx, uploads.held(), &mut self.proofs) {
                     Ok(missing) => missing,
                     Err(error) => {
                         effects.refuse(Some(held.from), EvidenceError::from(error));

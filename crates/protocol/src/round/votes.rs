@@ -3,7 +3,11 @@
 use lanternway_format::{Handover, KeyCertificate, Seat, SignedDescriptor, Standing};
 use lanternway_merge::{Newcomer, Opinion, Settings, Vote, continues};
 
-use super::{Round, parents::parent_of, tally::Wanted};
+use super::{
+    Round,
+    parents::{is_on_older_parent, parent_of},
+    tally::Wanted,
+};
 use crate::{
     Message, Signed, Step, Subject, Topic, Work,
     context::Context,
@@ -186,8 +190,4 @@ impl Round {
         let own = self.usable.values().chain(self.claims.of(Step::Vote));
         proposed.chain(own.map(|vote| wanted(vote, None))).collect()
     }
-}
-
-pub(super) fn is_on_older_parent(cx: &Context, vote: &Signed) -> bool {
-    parent_of(vote).is_some_and(|parent| parent < cx.newest_period())
 }

@@ -10,35 +10,30 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, Digest, Height, MAX_BATCH_DESCRIPTORS, Period, PublicKey, Seat, SignedDescriptor,
-    Standing,
+    BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, PublicKey, Seat, SignedDescriptor, Standing,
 };
 
 use super::{
     Holdings, Ledger, Reserve, Signatures, Target,
+    dates::MAX_DRIFT,
     late::{self, Proven},
     ledger::{Admitted, Source},
     previous_release::seconding::Seconding,
     quota::PeerQuotas,
     revisions::{self, Key},
     tickets::MAX_OPEN_UPLOADS,
+    unsigned::{STRAGGLER_WAIT, Unsigned},
 };
 use crate::{
-    CertificateError, Certified, Message,
+    CertificateError, Certified,
     certified::check_shape,
     context::Context,
-    effects::{Effects, Mark},
+    effects::Effects,
     memory::Memory,
-    message::{Acceptance, Batch, Certificate, Renewal},
+    message::{Batch, Certificate, Renewal},
     offence::{Offence, require},
     phase::Permit,
 };
-
-/// How far a batch's height and period may be from ours.
-pub(super) const MAX_DRIFT: u64 = lanternway_format::MAX_BATCH_LEAD;
-
-/// How long descriptors whose probes have answered wait for the rest of their batch.
-pub(super) const STRAGGLER_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Acceptor {
@@ -54,17 +49,6 @@ pub(crate) struct Acceptor {
     /// The late ones that have been proven otherwise since then.
     excused: BTreeSet<Digest>,
     pub seconding: Seconding,
-}
-
-/// An acceptance that is yet to be signed.
-#[derive(Clone, Copy)]
-pub(super) struct Unsigned {
-    pub origin: PublicKey,
-    pub batch: Digest,
-    pub period: Period,
-    pub height: Height,
-    /// A bit for each descriptor that we accept.
-    pub mask: u64,
 }
 
 struct Open {
@@ -340,23 +324,6 @@ impl Open {
     ) {
         if let Some(mark) = seconding.clear(cx, effects, memory, (self.acceptance, &self.keys)) {
             self.acceptance.send_after(cx, effects, permit, mark);
-        }
-    }
-}
-
-impl Unsigned {
-    fn send_after(self, cx: &Context, effects: &mut Effects, _: &Permit, mark: Mark) {
-        let Self {
-            batch,
-            period,
-            mask,
-            ..
-        } = self;
-        if let Some((signer, seat)) = cx.signer(period) {
-            let statement = Acceptance::statement(cx.network(), period, batch, mask);
-            let endorsement = signer.endorse(seat, &statement);
-            let acceptance = Acceptance { mask, endorsement };
-            effects.send_after(mark, &[self.origin], Message::Accept { batch, acceptance });
         }
     }
 }

@@ -8,29 +8,21 @@
 //! Before genesis every stamp is held back, and needs all peers. A new host then passes for a founder, so any six may
 //! make the first document.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::VecDeque;
 
 use lanternway_format::{Digest, Period, PublicKey};
 
+use super::poll::Poll;
 use crate::{
     Message, UploadError,
-    certified::Date,
     context::Context,
     effects::{Effects, Mark},
     memory::Memory,
-    message::Question,
+    message::{Date, Question},
 };
 
 /// How many of one origin's certificates are remembered. An honest one has far fewer under way.
 pub(super) const MAX_REMEMBERED: usize = 256;
-
-/// The first and the longest wait before asking again. A stamp is held back for as long at any period, so these don't
-/// shrink with it. Each certificate has 72 questions, and quicker repeats kept busy authorities busy.
-const FIRST_WAIT: Duration = Duration::from_millis(125);
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// One origin's certificates that we have lately stored, oldest first.
 #[derive(Default)]
@@ -65,45 +57,9 @@ impl Due {
 }
 
 struct HeldBack {
-    asking: Asking,
     due: Due,
-    /// The peers that have it, each with the period from which its votes name it.
-    backers: BTreeMap<PublicKey, Period>,
-}
-
-/// A question whose answers count for one batch's time.
-pub(super) struct Asking {
-    pub question: Question,
-    give_up: Duration,
-    ask_again: Duration,
-    /// It doubles, since a peer may be down, or may never get the uploads.
-    wait: Duration,
-}
-
-impl Asking {
-    pub fn new(cx: &Context, selection: Digest) -> Self {
-        let asked = cx.now.wall;
-        Self {
-            question: Question { selection, asked },
-            give_up: cx.after(cx.timing.upload),
-            // On full links, peers get the uploads up to this much later.
-            ask_again: cx.after(cx.link_wait),
-            wait: FIRST_WAIT,
-        }
-    }
-
-    /// A backer that has since lost its disk waits just this long before it counts its peers' answers.
-    pub fn is_over(&self, effects: &mut Effects) -> bool {
-        effects.wait_until(self.give_up)
-    }
-
-    pub fn is_due(&mut self, cx: &Context, effects: &mut Effects) -> bool {
-        let is_due = effects.every(&mut self.ask_again, self.wait + 2 * cx.link_wait);
-        if is_due {
-            self.wait = (2 * self.wait).min(LONGEST_WAIT);
-        }
-        is_due
-    }
+    /// Each peer that has it answers with the period from which its votes name it.
+    poll: Poll<Period>,
 }
 
 impl Backing {
@@ -117,22 +73,16 @@ impl Backing {
     }
 
     pub fn hold_back(&mut self, cx: &Context, due: Due) {
-        let selection = due.selection;
-        if (self.held_back.iter()).any(|it| it.asking.question.selection == selection) {
-            return;
+        if !(self.held_back.iter()).any(|it| it.due.selection == due.selection) {
+            let poll = Poll::on_a_batch(cx);
+            push(&mut self.held_back, HeldBack { due, poll });
         }
-        let held_back = HeldBack {
-            asking: Asking::new(cx, selection),
-            due,
-            backers: BTreeMap::new(),
-        };
-        push(&mut self.held_back, held_back);
     }
 
     pub fn handle_backing(&mut self, peer: PublicKey, question: Question, from: Period) {
         for each in &mut self.held_back {
-            if each.asking.question == question {
-                each.backers.insert(peer, from);
+            if (each.due.selection, each.poll.asked) == (question.selection, question.asked) {
+                each.poll.answers.insert(peer, from);
             }
         }
     }
@@ -147,24 +97,17 @@ impl Backing {
     ) -> Vec<Due> {
         let mut backed = Vec::new();
         self.held_back.retain_mut(|each| {
-            if each.asking.is_over(effects) {
+            if each.poll.is_over(effects) {
                 return false;
             }
-            let timely = each.backers.values().filter(|from| Some(**from) <= next);
-            if next.is_some_and(|next| timely.count() >= each.due.backers_needed(cx, memory, next))
-            {
+            let timely = each.poll.count(|from| Some(*from) <= next);
+            if next.is_some_and(|next| timely >= each.due.backers_needed(cx, memory, next)) {
                 backed.push(each.due);
                 return false;
             }
-            if each.asking.is_due(cx, effects) {
-                let mut others = cx.peers();
-                others.retain(|peer| !each.backers.contains_key(peer));
-                effects.send_after(
-                    Mark::NONE,
-                    &others,
-                    Message::AskBacking(each.asking.question),
-                );
-            }
+            let selection = each.due.selection;
+            let question = |asked| Message::AskBacking(Question { selection, asked });
+            each.poll.ask(cx, effects, |_| true, question);
             true
         });
         backed

@@ -18,15 +18,13 @@ use lanternway_format::{
     binary::{self, BinaryError},
 };
 
-use super::{
-    Bundle, Proof, Reserve, Signatures, Undone, may_recover, proof::oldest, reposter::Missing,
-};
+use super::{Bundle, Proof, Undone, may_recover, proof::oldest};
 use crate::{
     Certified, Stored,
-    certified::{Basis, Date, Dated},
+    certified::Basis,
     context::Context,
     effects::Effects,
-    message::Certificate,
+    message::{Certificate, Date, Dated},
     records::{self, FETCHED, Record, STAMPED, StartError},
 };
 
@@ -231,15 +229,9 @@ impl Holdings {
         }
     }
 
-    /// Drops what a new document has made needless, and what it has voided or made expire. What was stamped
-    /// goes to the reserve, which keeps it for as long as it is owed, and with its relay's signature.
-    pub fn prune(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        reserve: &mut Reserve,
-        signatures: &Signatures,
-    ) {
+    /// Drops what a new document has made needless, and what it has voided or made expire. Returns the
+    /// certificates that are left unused, whose records are still stored.
+    pub(super) fn prune(&mut self, cx: &Context) -> BTreeMap<Record, Arc<Proof>> {
         let (newest, oldest) = (cx.newest_body(), oldest(cx));
         self.basis = Basis::of(newest);
         let alive = self.proofs.values().filter(|proof| {
@@ -273,14 +265,8 @@ impl Holdings {
             }
         }
         let is_unused = |_: &Record, proof: &mut Arc<Proof>| !used.contains(&Arc::as_ptr(proof));
-        let unused = BTreeMap::from_iter(self.proofs.extract_if(.., is_unused));
-        let stamped = unused.values().filter(|it| it.stamped_from.is_some());
-        let stamped = stamped.map(|it| it.stored().with_signatures(|it| signatures.get(it)));
         (self.unsigned).retain(|digest, _| self.uploads.contains_key(digest));
-        reserve.add(cx, effects, self, stamped);
-        for record in unused.into_keys() {
-            effects.forget(record);
-        }
+        self.proofs.extract_if(.., is_unused).collect()
     }
 
     /// Drops each stamped proof whose promise another keeps, by naming the same descriptor or one
@@ -547,4 +533,10 @@ fn is_shown(body: Option<&Body>, upload: &Upload) -> bool {
 pub(super) fn final_body(cx: &Context) -> Option<&Body> {
     let newest = cx.newest_body().filter(|body| body.follows_at_once())?;
     Some(&**cx.document(newest.parent?.digest)?.body())
+}
+
+/// A stamped certificate, and the relay and rank of each of its uploads that the newest document lacks.
+pub(super) struct Missing {
+    pub certificate: Certificate,
+    pub uploads: Vec<(Fingerprint, u64)>,
 }

@@ -11,15 +11,13 @@ use lanternway_format::{
 };
 
 use super::{
-    acceptor::MAX_DRIFT,
+    dates::{MAX_DRIFT, may_stamp},
     previous_release::{drops::Drops, words::Words},
-    stamper::may_stamp,
 };
 use crate::{
     CertificateError, Certified,
-    certified::Date,
     context::Context,
-    message::{Batch, Renewal},
+    message::{Batch, Date, Renewal},
     offence::Offence,
 };
 

@@ -21,8 +21,7 @@ use lanternway_merge::{
 use super::{
     Holdings, Target,
     probes::{Probes, needs_probe},
-    repeats::MAX_ASKED_KEYS,
-    retirements::Retirements,
+    retirements::{MAX_ASKED_KEYS, Retirements},
     revisions::{self, Place, Revisions},
     senders::Sender,
     signatures::Signatures,
@@ -267,7 +266,7 @@ impl Ledger {
         source: Source,
     ) -> Result<Admitted, UploadError> {
         let (profile, part) = (descriptor.profile(), source.part());
-        let (id, listed) = (profile.identity.id(), listed(cx, profile));
+        let (id, listed) = (profile.identity.id(), cx.listed(profile));
         if (self.new_revisions.get(&id)).is_some_and(|it| !it.has_room_for(descriptor)) {
             return Err(UploadError::TooOften);
         }
@@ -383,7 +382,7 @@ impl Ledger {
     ) -> Result<Admitted, UploadError> {
         let (profile, id) = (descriptor.profile(), descriptor.profile().identity.id());
         if let Source::Peer { origin, .. } = source
-            && listed(cx, profile).is_none()
+            && cx.listed(profile).is_none()
             && !self.retirements.is_stamped(id)
             && !self.retirements.count_unlisted(origin, id)
         {
@@ -465,8 +464,4 @@ fn unpaid(descriptor: &SignedDescriptor, height: Height) -> WaitingUpload {
         is_refunded: false,
         is_covered: false,
     }
-}
-
-pub(super) fn listed<'a>(cx: &'a Context, profile: &Profile) -> Option<&'a Entry> {
-    cx.newest_body()?.entry(&profile.identity)
 }

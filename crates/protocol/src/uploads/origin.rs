@@ -1,5 +1,7 @@
 //! Takes relays' uploads, checks them, and gathers them into batches.
 
+mod repeats;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
@@ -13,22 +15,21 @@ use lanternway_format::{
 };
 
 use super::{
-    Ledger, Pace, Target,
-    acceptor::MAX_DRIFT,
+    Ledger, Target,
     backing::too_few_holders,
     copies::Carried,
-    ledger::{Admitted, Source, listed},
+    dates::{MAX_DRIFT, highest_safe_date},
+    ledger::{Admitted, Source},
     pace::Pacer,
     probes::needs_probe,
     queue::{Queue, Queued},
     quota::{OwnQuota, Purse},
     receipts::Receipts,
-    repeats::Repeats,
     senders::Sender,
-    stamper::highest_safe_date,
     tickets::Tickets,
 };
-use crate::{UploadError, context::Context, effects::Effects, message::Batch};
+use crate::{Pace, UploadError, context::Context, effects::Effects, message::Batch};
+use repeats::Repeats;
 
 /// The time between batches that aren't full, for each batch under way. A batch costs the same
 /// signatures at any size, so slow peers get fewer and fuller ones.
@@ -88,7 +89,7 @@ impl Origin {
         let opened = SignedDescriptor::parse(bytes).map_err(UploadError::from);
         let opened = opened.and_then(|descriptor| {
             let profile = descriptor.profile();
-            let (is_probed, entry) = (needs_probe(cx, profile), listed(cx, profile));
+            let (is_probed, entry) = (needs_probe(cx, profile), cx.listed(profile));
             (self.tickets).open(ticket, Sender::new(sender), is_probed, entry)?;
             Ok(descriptor)
         });

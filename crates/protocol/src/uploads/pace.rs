@@ -7,32 +7,11 @@ use std::time::Duration;
 
 use lanternway_format::Period;
 
-use super::{
-    share::until_cut,
-    thin_links::{Slowest, ThinLinks},
-};
-use crate::context::Context;
+use super::{share::until_cut, thin_links::ThinLinks};
+use crate::{Pace, context::Context};
 
 /// A batch, its acceptances, its certificate and its stamps each cross the links.
 const CROSSINGS: u32 = 4;
-
-/// What the links to a quorum have lately shown.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Pace {
-    /// How much more each may be given on the uploads' lane.
-    pub room_bytes: usize,
-    /// What the others have shown.
-    pub slowest: Slowest,
-    /// How long messages queue on them, or zero if they aren't full.
-    pub wait: Duration,
-    /// Whether every quorum of live peers has one on a thin link.
-    pub is_thin: bool,
-}
-
-impl Pace {
-    /// How often a driver reports it, at most. What was sent on one report is on the links by the next.
-    pub const INTERVAL: Duration = Duration::from_millis(50);
-}
 
 impl Context {
     /// How long a batch that began now would queue on the links.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use lanternway_format::{Entry, Flags, Profile, Seat, Standing};
 use lanternway_merge::continues;
 
-use super::{Target, ledger::listed};
+use super::Target;
 use crate::{Action, context::Context, effects::Effects};
 
 #[derive(Default)]
@@ -69,5 +69,5 @@ impl Probes {
 pub(super) fn needs_probe(cx: &Context, profile: &Profile) -> bool {
     let is_running =
         |it: &Entry| it.flags.contains(Flags::RUNNING) && continues(&it.profile, profile);
-    profile.standing != Standing::Retired && !listed(cx, profile).is_some_and(is_running)
+    profile.standing != Standing::Retired && !cx.listed(profile).is_some_and(is_running)
 }

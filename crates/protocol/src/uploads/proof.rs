@@ -10,9 +10,9 @@ use lanternway_format::{Digest, Handover, Period, SignedDescriptor, binary};
 
 use crate::{
     Certified,
-    certified::{Basis, Date},
+    certified::Basis,
     context::Context,
-    message::Certificate,
+    message::{Certificate, Date},
     records::Record,
 };
 

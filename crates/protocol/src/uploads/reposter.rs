@@ -22,15 +22,15 @@ use lanternway_format::{BatchHeader, Digest, Fingerprint, Period, SignedDescript
 
 use super::{
     Ground, Holdings, Proof, RECOVERED, Rate, Reserve, Signatures, Stamper, Undone,
-    late::first_probe_serves, may_recover, origin::heading, previous_release::words::Words,
-    receipts::Receipts, stamper::may_stamp,
+    dates::may_stamp, holdings::Missing, late::first_probe_serves, may_recover, origin::heading,
+    previous_release::words::Words, receipts::Receipts,
 };
 use crate::{
     Certified, Message,
-    certified::{Basis, Dated},
+    certified::Basis,
     context::Context,
     effects::Effects,
-    message::{Batch, Certificate},
+    message::{Batch, Certificate, Dated},
 };
 
 /// Posts take at most this part of our share, so that liars who leave our votes out can't crowd out our relays.
@@ -45,12 +45,6 @@ pub(crate) struct Reposter {
     signed: BTreeMap<Digest, Bytes>,
     /// What is owed, where a peer that catches up would take its certificate.
     to_hand_on: BTreeMap<Dated, Arc<Proof>>,
-}
-
-/// A stamped certificate, and the relay and rank of each of its uploads that the newest document lacks.
-pub(super) struct Missing {
-    pub certificate: Certificate,
-    pub uploads: Vec<(Fingerprint, u64)>,
 }
 
 struct Post {

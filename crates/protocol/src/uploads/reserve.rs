@@ -25,31 +25,25 @@ use lanternway_format::{
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 
 use super::{
-    Ground, Holdings, RECOVERED, Signatures, Undone, late,
+    Ground, Holdings, RECOVERED, Signatures, Undone,
+    dates::DOCUMENTS_KEPT,
+    holdings::Missing,
+    late,
     previous_release::{drops::Drops, words::Words},
-    reposter::Missing,
-    stamper::is_too_far_ahead,
 };
 use crate::{
     Certified, Evidence, Stored, Topic,
-    certified::Date,
     context::Context,
     effects::Effects,
-    message::Certificate,
-    records::{self, RESERVE, Record, STAMPED, StartError},
+    message::{Certificate, Date},
+    records::{self, RESERVE, Record, Reserved, STAMPED, StartError},
 };
-
-/// For how many documents an upload is kept although the annex doesn't know its key, since those may yet be voided.
-pub(super) const DOCUMENTS_KEPT: u64 = 168;
 
 /// While so much of one origin's batches is owed, we stamp nothing new of its. That is 37,000 ordinary uploads.
 const MAX_OWED_BYTES: usize = 8 << 20;
 
 /// The most that is kept of uploads which final documents have listed and replaced, while those aren't [firm](firm_height).
 const MAX_SPARE_BYTES: usize = 32 << 20;
-
-/// The period of the document that made us drop it, the height from which its time counts, and a certificate.
-pub(super) type Reserved = (Period, Height, Certificate);
 
 pub(crate) struct Reserve {
     lots: Vec<Lot>,
@@ -463,9 +457,4 @@ pub fn reserve_void_evidence(
         }
     }
     Ok(())
-}
-
-/// Whether a certificate of this date is handed on, and taken, in catching up.
-pub(crate) fn may_recover(cx: &Context, date: Date) -> bool {
-    !is_too_far_ahead(cx, date) || date.may_follow_void(cx.network())
 }

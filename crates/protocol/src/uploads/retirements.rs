@@ -13,13 +13,16 @@ use lanternway_format::{Fingerprint, Period, Seat, SignedDescriptor, Standing};
 
 use super::{Holdings, quota::RETIREMENTS_WITH_SPARES};
 use crate::{
-    certified::{Date, Dated},
     context::Context,
+    message::{Date, Dated},
 };
 
 /// Retirements of unlisted keys that a peer may pass on between two documents. It is more than an
 /// honest one takes, as its documents don't come at the same moment as ours.
 const MAX_UNLISTED_RETIREMENTS: usize = 2 * RETIREMENTS_WITH_SPARES;
+
+/// The most keys in one question on which are retired.
+pub(super) const MAX_ASKED_KEYS: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Retirements {

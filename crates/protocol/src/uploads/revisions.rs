@@ -15,7 +15,6 @@ use lanternway_format::{
 };
 use lanternway_merge::{is_expired, outlasts_a_certificate};
 
-use super::ledger::listed;
 use crate::{UploadError, context::Context};
 
 /// A relay, a revision, and a descriptor of it.
@@ -79,7 +78,7 @@ impl Revisions {
         is_late: bool,
     ) -> Result<Place, UploadError> {
         let (id, revision, digest) = key(descriptor);
-        let entry = listed(cx, descriptor.profile());
+        let entry = cx.listed(descriptor.profile());
         // A late upload has been held against those already.
         if !is_late {
             check_departures(cx, descriptor)?;

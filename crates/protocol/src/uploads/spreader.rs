@@ -17,11 +17,10 @@ use super::{
 };
 use crate::{
     Message,
-    certified::{Date, Dated},
     context::Context,
     effects::Effects,
     fetch::{Fetcher, MAX_FETCH_ITEMS},
-    message::{Brief, Item, Roll, SignedVote, Told},
+    message::{Brief, Date, Dated, Item, Roll, SignedVote, Told},
 };
 
 /// The most digests in one message.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::context::Context;
+use crate::{Slowest, context::Context};
 
 /// What an origin may pass on even while the thin links have no room. Three peers that are all but cut off must not
 /// stop the other six's receipts. Six origins at this rate carry the usual uploads of 8,000 relays.
@@ -13,24 +13,6 @@ const LEAST_BYTES_A_SECOND: usize = 500;
 
 /// How long it saves that up. Each batch costs a certificate, however short it is.
 const TURN: Duration = Duration::from_secs(3);
-
-/// The slowest live link that can't be a liar's alone. A quorum may do without that peer now, but a round needs it
-/// as soon as another fails, and it must then hold every upload.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Slowest {
-    /// How much more it may be given.
-    pub room_bytes: usize,
-    /// Whether it has been full more than once, at far less than the bound on a round assumes.
-    pub is_thin: bool,
-}
-
-impl Slowest {
-    /// One that holds nothing back.
-    pub const UNHINDERED: Self = Self {
-        room_bytes: usize::MAX,
-        is_thin: false,
-    };
-}
 
 #[derive(Default)]
 pub(super) struct ThinLinks {

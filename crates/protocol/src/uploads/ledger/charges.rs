@@ -8,7 +8,7 @@ use lanternway_format::{
 };
 use lanternway_merge::budget::{Change, Charge, Limits, OverBudget, Part};
 
-use super::{Admitted, Ledger, Source, WaitingUpload, listed, unpaid};
+use super::{Admitted, Ledger, Source, WaitingUpload, unpaid};
 use crate::{UploadError, context::Context, effects::Effects};
 
 /// One origin's uncertified uploads may take this part of a prefix's burst. That is more than an honest
@@ -51,7 +51,7 @@ impl Ledger {
             return Ok(Admitted::Now);
         }
         let change = Change {
-            listed: listed(cx, profile),
+            listed: cx.listed(profile),
             profile,
             charge: waiting.charge,
         };
@@ -140,7 +140,7 @@ impl Ledger {
     pub(super) fn charge_arrears(&mut self, cx: &Context, effects: &mut Effects) {
         let bytes = |charge: Charge| charge.prefix_bytes + charge.allowance_bytes;
         let owed = |upload: &WaitingUpload| {
-            let price = || (self.budgets).price(listed(cx, &upload.profile), &[], &upload.profile);
+            let price = || (self.budgets).price(cx.listed(&upload.profile), &[], &upload.profile);
             match bytes(upload.charge) {
                 0 => 0,
                 paid => bytes(price().charge).saturating_sub(paid),
@@ -158,7 +158,7 @@ impl Ledger {
         }
         for (mut upload, owed, shared) in arrears {
             let change = |prefix_bytes| Change {
-                listed: listed(cx, &upload.profile),
+                listed: cx.listed(&upload.profile),
                 profile: &upload.profile,
                 charge: Charge {
                     prefix_bytes,

@@ -16,11 +16,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Action, Stored,
-    certified::Date,
     context::Context,
     effects::Effects,
+    message::Date,
     records::{self, Record, StartError},
-    uploads::reserve::DOCUMENTS_KEPT,
+    uploads::dates::DOCUMENTS_KEPT,
 };
 
 const NOTE: Record = Record::before_votes("dropped-");

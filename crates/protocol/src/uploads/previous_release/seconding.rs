@@ -20,9 +20,10 @@ use crate::{
     message::Question,
     uploads::{
         Backlog, Ledger, Rate,
-        acceptor::{STRAGGLER_WAIT, Unsigned},
-        backing::{Asking, MAX_REMEMBERED},
+        backing::MAX_REMEMBERED,
+        poll::Poll,
         revisions::Key,
+        unsigned::{STRAGGLER_WAIT, Unsigned},
     },
 };
 
@@ -38,9 +39,10 @@ struct HeldBack {
     whole: Unsigned,
     /// The descriptors, each with its bit in the batch. A retirement needs no second, and is left out.
     keys: Vec<(usize, Key)>,
-    asking: Asking,
-    /// The bits of the batch that each peer has seconded.
-    seconds: BTreeMap<PublicKey, u64>,
+    /// What the question is about.
+    selection: Digest,
+    /// Each peer answers with the bits of the batch that it seconds.
+    poll: Poll<u64>,
     seconded: u64,
     signed: u64,
     /// When to sign what is seconded, if the rest still isn't.
@@ -114,8 +116,8 @@ impl Seconding {
         if held_back.len() < MAX_REMEMBERED {
             held_back.push(HeldBack {
                 whole,
-                asking: Asking::new(cx, Digest::of_value(&(whole.batch, &keys))),
-                seconds: BTreeMap::new(),
+                selection: Digest::of_value(&(whole.batch, &keys)),
+                poll: Poll::on_a_batch(cx),
                 seconded: (keys.iter()).fold(whole.mask, |mask, (bit, _)| mask & !(1 << bit)),
                 keys,
                 signed: 0,
@@ -126,7 +128,8 @@ impl Seconding {
 
     pub fn handle_taken(&mut self, cx: &Context, peer: PublicKey, question: Question, mask: u64) {
         let all = self.origins.values_mut().flat_map(|it| &mut it.0);
-        for each in all.filter(|it| it.asking.question == question) {
+        let Question { selection, asked } = question;
+        for each in all.filter(|it| (it.selection, it.poll.asked) == (selection, asked)) {
             each.count(cx, peer, mask);
         }
     }
@@ -140,7 +143,7 @@ impl Seconding {
         let mut due = Vec::new();
         for (held_back, backlog) in self.origins.values_mut() {
             held_back.retain_mut(|each| {
-                if each.asking.is_over(effects) {
+                if each.poll.is_over(effects) {
                     return false;
                 }
                 let is_whole = each.seconded == each.whole.mask;
@@ -169,16 +172,12 @@ impl HeldBack {
         if cx.committee.seat_of(&peer).is_none() {
             return;
         }
-        let seconds = self.seconds.entry(peer).or_default();
+        let seconds = self.poll.answers.entry(peer).or_default();
         for (place, (bit, _)) in self.keys.iter().enumerate() {
             *seconds |= (taken >> place & 1) << bit;
         }
         for bit in bits(*seconds) {
-            let count = self
-                .seconds
-                .values()
-                .filter(|it| *it >> bit & 1 == 1)
-                .count();
+            let count = self.poll.count(|it| it >> bit & 1 == 1);
             self.seconded |= u64::from(count >= cx.enough_peers()) << bit;
         }
     }
@@ -186,18 +185,17 @@ impl HeldBack {
     /// A liar can send us batches that it sends nobody else, so the questions on one origin's keep to its share.
     fn ask(&mut self, cx: &Context, effects: &mut Effects, backlog: &mut Backlog) {
         if backlog.left(cx) > cx.timing.upload / 2 {
-            effects.wake_at(cx.after(STRAGGLER_WAIT));
-        } else if self.asking.is_due(cx, effects) {
+            return effects.wake_at(cx.after(STRAGGLER_WAIT));
+        }
+        let (selection, open) = (self.selection, self.whole.mask & !self.seconded);
+        let question = |asked| Message::AskTaken {
+            question: Question { selection, asked },
+            height: self.whole.height,
+            keys: self.keys.iter().map(|(_, key)| *key).collect(),
+        };
+        if (self.poll).ask(cx, effects, |it| it & open == open, question) {
             let bytes = self.keys.len() * size_of::<Key>() + size_of::<Question>();
             backlog.add(cx.now.monotonic, Rate::of_an_origin(cx).time_for(bytes));
-            let (mut peers, open) = (cx.peers(), self.whole.mask & !self.seconded);
-            peers.retain(|peer| self.seconds.get(peer).is_none_or(|it| it & open != open));
-            let question = Message::AskTaken {
-                question: self.asking.question,
-                height: self.whole.height,
-                keys: self.keys.iter().map(|(_, key)| *key).collect(),
-            };
-            effects.send_after(Mark::NONE, &peers, question);
         }
     }
 }

@@ -18,8 +18,7 @@ use crate::{
     effects::Effects,
     message::{Certificate, Renewal},
     offence::{Offence, require},
-    records::{self, RESERVE, Record, STAMPED, StartError},
-    uploads::reserve::Reserved,
+    records::{self, RESERVE, Record, Reserved, STAMPED, StartError},
 };
 
 /// The uploads that we give our word for.

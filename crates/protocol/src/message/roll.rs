@@ -10,7 +10,7 @@ use lanternway_format::{Digest, Period, binary};
 use lanternway_merge::VoteParts;
 use serde::{Deserialize, Serialize};
 
-use crate::message::{SignedVote, Told};
+use super::{SignedVote, Told};
 
 /// A vote with no more uploads than this is sent whole. It is short anyway, and needs no roll.
 const FEW_UPLOADS: usize = 64;

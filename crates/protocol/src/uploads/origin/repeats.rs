@@ -5,22 +5,22 @@
 //! costs them a look-up and no signature or write.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     time::Duration,
 };
 
 use lanternway_format::{Fingerprint, PublicKey, Timestamp};
 
-use super::origin::Upload;
+use super::Upload;
 use crate::{
     Message, UploadError,
     context::Context,
-    effects::{Effects, Mark},
+    effects::Effects,
+    uploads::{poll::Poll, retirements::MAX_ASKED_KEYS},
 };
 
-/// Anyone can replay descriptors, so we ask about at most so many at a time, and this far apart. That still
+/// Anyone can replay descriptors, so we ask about at most [`MAX_ASKED_KEYS`] at a time, and this far apart. That still
 /// gets through all the uploads that can be open, within their time.
-pub(super) const MAX_ASKED_KEYS: usize = 128;
 const QUESTION_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -33,12 +33,9 @@ pub(crate) struct Repeats {
 }
 
 struct Inquiry {
-    asked: Timestamp,
     uploads: Vec<Upload>,
-    /// The keys that each peer knows to be retired.
-    answers: BTreeMap<PublicKey, BTreeSet<Fingerprint>>,
-    ask_again: Duration,
-    give_up: Duration,
+    /// Each peer answers with the keys that it knows to be retired.
+    poll: Poll<BTreeSet<Fingerprint>>,
 }
 
 impl Repeats {
@@ -53,9 +50,9 @@ impl Repeats {
         asked: Timestamp,
         retired: &[Fingerprint],
     ) {
-        if let Some(inquiry) = self.inquiries.iter_mut().find(|it| it.asked == asked) {
+        if let Some(inquiry) = self.inquiries.iter_mut().find(|it| it.poll.asked == asked) {
             let retired = retired.iter().take(MAX_ASKED_KEYS).copied();
-            inquiry.answers.insert(from, retired.collect());
+            inquiry.poll.answers.insert(from, retired.collect());
             inquiry.decide(cx, &mut self.decided);
         }
     }
@@ -70,29 +67,24 @@ impl Repeats {
             self.next_question = cx.after(QUESTION_INTERVAL);
             let uploads =
                 Vec::from_iter(self.unasked.drain(..self.unasked.len().min(MAX_ASKED_KEYS)));
-            let mut inquiry = Inquiry {
-                asked: cx.now.wall,
-                give_up: uploads.iter().map(|it| it.until).max().unwrap_or_default(),
-                uploads,
-                answers: BTreeMap::new(),
-                ask_again: Duration::ZERO,
-            };
+            let give_up = uploads.iter().map(|it| it.until).max().unwrap_or_default();
+            let poll = Poll::until(cx, give_up);
+            let mut inquiry = Inquiry { uploads, poll };
             // A committee of one has nobody to ask.
             inquiry.decide(cx, &mut self.decided);
             self.inquiries.push(inquiry);
         }
         self.inquiries.retain_mut(|inquiry| {
-            if inquiry.uploads.is_empty() || effects.wait_until(inquiry.give_up) {
+            if inquiry.uploads.is_empty() || inquiry.poll.is_over(effects) {
                 let late = inquiry.uploads.drain(..);
                 (self.decided).extend(late.map(|it| (it, Err(UploadError::NoQuorum))));
                 return false;
             }
-            if effects.every(&mut inquiry.ask_again, 2 * cx.timing.resend) {
-                let mut silent = cx.peers();
-                silent.retain(|peer| !inquiry.answers.contains_key(peer));
-                let (asked, keys) = (inquiry.asked, inquiry.uploads.iter().map(key).collect());
-                effects.send_after(Mark::NONE, &silent, Message::AskRetired { asked, keys });
-            }
+            let question = |asked| Message::AskRetired {
+                asked,
+                keys: inquiry.uploads.iter().map(key).collect(),
+            };
+            inquiry.poll.ask(cx, effects, |_| true, question);
             true
         });
         std::mem::take(&mut self.decided)
@@ -102,13 +94,13 @@ impl Repeats {
 impl Inquiry {
     /// Takes out the uploads that the answers so far decide.
     fn decide(&mut self, cx: &Context, decided: &mut Vec<(Upload, Result<(), UploadError>)>) {
-        (self.answers).retain(|peer, _| cx.committee.seat_of(peer).is_some());
+        (self.poll.answers).retain(|peer, _| cx.committee.seat_of(peer).is_some());
         for upload in std::mem::take(&mut self.uploads) {
             let key = key(&upload);
-            let against = self.answers.values().filter(|it| it.contains(&key)).count();
+            let against = self.poll.count(|it| it.contains(&key));
             if against > cx.committee.liars() {
                 decided.push((upload, Err(UploadError::Retired)));
-            } else if self.answers.len() - against >= cx.enough_peers() {
+            } else if self.poll.answers.len() - against >= cx.enough_peers() {
                 decided.push((upload, Ok(())));
             } else {
                 self.uploads.push(upload);

@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use lanternway_format::{DocumentId, Period, PublicKey};
 
-use crate::{context::Context, message::Recall};
+use super::Context;
+use crate::message::Recall;
 
 /// Each peer's last answer of each kind.
 #[derive(Default)]
