@@ -1,5 +1,7 @@
 //! What a relay signs with: its identity key, or what the offline machine has made for it.
 
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -71,6 +73,14 @@ impl KeyFiles {
             signing: dir.join(SIGNING_KEY),
             family: dir.join(FAMILY_CERTIFICATE),
         }
+    }
+
+    /// Changes when any of the files does, or what a link among them leads to.
+    pub fn versions(&self) -> impl PartialEq + use<> {
+        // No program can set the time of a change, as it can that of a modification.
+        let version = |it: Metadata| (it.dev(), it.ino(), it.len(), it.ctime(), it.ctime_nsec());
+        [&self.identity, &self.signing, &self.family]
+            .map(|path| (is_there(path), path.metadata().map(version).ok()))
     }
 
     pub fn has_signing_key(&self) -> bool {
@@ -173,5 +183,22 @@ mod tests {
         assert_eq!(read(Some(6)).first_revision, read(Some(7)).first_revision);
         std::fs::remove_file(&files.identity).unwrap();
         assert!(is_certified(Some(6)));
+    }
+
+    #[test]
+    fn a_key_file_has_a_new_version_when_one_of_the_same_length_and_date_takes_its_place() {
+        let dir = tempfile::tempdir().unwrap();
+        let files = KeyFiles::new(dir.path(), None);
+        let put = |text: &str| {
+            let draft = dir.path().join("draft");
+            std::fs::write(&draft, text).unwrap();
+            let file = std::fs::File::options().write(true).open(&draft).unwrap();
+            file.set_modified(std::time::UNIX_EPOCH).unwrap();
+            std::fs::rename(draft, &files.signing).unwrap();
+            files.versions()
+        };
+        let (missing, first) = (files.versions(), put("one"));
+        assert!(missing != files.versions() && first == files.versions());
+        assert!(first != put("two"));
     }
 }

@@ -11,11 +11,18 @@ use crate::credentials::Credentials;
 use crate::key_watch::{GRACE, POLL_INTERVAL};
 use crate::{RelayError, Settings};
 
+/// Files that were good so often in a row are read again only when they change. Once would miss a write that came in the
+/// same tick of the file system's clock as the one before.
+const READINGS_TO_SETTLE: u32 = 2;
+
 impl Relay {
     /// What the files hold now.
     fn credentials(&self) -> Result<Credentials, FileError> {
-        let merge_version = self.newest().map(|it| it.body().merge_version);
-        (self.files).read(&self.network, Some(self.identity), merge_version)
+        (self.files).read(&self.network, Some(self.identity), self.merge_version())
+    }
+
+    fn merge_version(&self) -> Option<u32> {
+        self.newest().map(|it| it.body().merge_version)
     }
 
     /// Gives the descriptor the revision and the family with which these credentials begin.
@@ -82,8 +89,17 @@ impl Relay {
     pub(super) async fn await_renewal(&self, own: &Credentials) -> Result<Credentials, RelayError> {
         let (mut good_at, mut next_complaint) = (Instant::now(), Instant::now());
         self.condition.notes().keys = None;
+        let (mut seen, mut good_readings) = (None, 0);
         loop {
-            let fault = match self.credentials() {
+            let versions = Some((self.files.versions(), self.merge_version()));
+            if versions != seen {
+                (seen, good_readings) = (versions, 0);
+            }
+            let held = match good_readings < READINGS_TO_SETTLE {
+                true => self.credentials(),
+                false => Ok(own.clone()),
+            };
+            let fault = match held {
                 Ok(new) if new.key.public() != self.identity => {
                     return Err(RelayError::OtherIdentity(new.key_file));
                 }
@@ -105,6 +121,9 @@ impl Relay {
             (own.check(system_time(), 0)).inspect_err(|_| self.condition.notes().keys = None)?;
             if fault.is_none() {
                 good_at = Instant::now();
+                good_readings = READINGS_TO_SETTLE.min(good_readings + 1);
+            } else {
+                good_readings = 0;
             }
             let lasting = fault.filter(|_| good_at.elapsed() > GRACE);
             let trouble = lasting.map(|error| format!("{error}; the agent goes on as before"));
