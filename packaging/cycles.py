@@ -16,7 +16,7 @@ from pathlib import Path
 
 Name = tuple[str, ...]
 
-TEST_MODULE = re.compile(r"^(?:pub\S* )?mod \w*tests \{.*?^\}", re.MULTILINE | re.DOTALL)
+TEST = re.compile(r"^#\[(?:test|cfg\(test\))\]\n[^;{]*(?:;|\{[^\n]*;$|\{.*?^\})", re.MULTILINE | re.DOTALL)
 INLINE_MODULE = re.compile(r"^(?:pub\S* )?mod \w+ \{.*?^\}", re.MULTILINE | re.DOTALL)
 USE = re.compile(r"^ *(pub\S* )?use ([^;]+);", re.MULTILINE)
 ITEM = re.compile(r"^(?:\S+ )*?(?:const|enum|fn|static|struct|trait|type) (?!fn )(\w+)", re.MULTILINE)
@@ -53,7 +53,7 @@ class Crate:
         for file in sorted((folder / "src").rglob("*.rs")):
             parts = file.relative_to(folder / "src").with_suffix("").parts
             if not any(part.endswith("tests") for part in parts):
-                code = TEST_MODULE.sub("", re.sub(r"(?<!:)//.*", "", file.read_text()))
+                code = TEST.sub("", re.sub(r"(?<!:)//.*", "", file.read_text()))
                 code = INLINE_MODULE.sub(lambda it: re.sub("(?<!:)super::", "self::", it[0]), code)
                 is_root = parts[-1] == "mod" or parts in (("lib",), ("main",))
                 self.code[parts[:-1] if is_root else parts] += DECLARATION.sub("", code)

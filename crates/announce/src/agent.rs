@@ -21,15 +21,13 @@ use self::scribe::Scribe;
 use self::signing::Told;
 use self::watching::Coverage;
 use crate::listing::{self, Truce};
-use crate::probe::Responder;
 use crate::upload::{NoteFailure, upload_noting};
 use crate::{
     Acknowledgement, Description, Event, Identity, Margin, NoReceipt, ProbeLog, UploadError,
     old_key, published, succession, upload, upload_order, vouching,
 };
+use crate::{PATIENCE, probe::Responder};
 
-/// How long one authority has before the next is asked as well.
-pub const PATIENCE: Duration = Duration::from_secs(2);
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const MAX_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest that it stays away when told to, since the reason may end sooner.

@@ -25,7 +25,7 @@ mod upload;
 mod vouching;
 
 pub use addresses::{AddressError, Addresses};
-pub use agent::{Agent, PATIENCE};
+pub use agent::Agent;
 pub use description::{Description, describe, set_addresses};
 pub use event::Event;
 pub use identity::Identity;
@@ -33,4 +33,6 @@ pub use margin::Margin;
 pub use published::{coming_document, published_document};
 pub use reachability::{ProbeLog, Unusable};
 pub use time::ask_time;
-pub use upload::{Acknowledgement, NoReceipt, UploadError, upload, upload_order, upload_to_any};
+pub use upload::{
+    Acknowledgement, NoReceipt, PATIENCE, UploadError, upload, upload_order, upload_to_any,
+};

@@ -16,8 +16,8 @@ use lanternway_net::{Tcp, Transport, http, system_time, wire};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(15);
 
-/// How long one authority has before the next is asked as well.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// How long one authority has to give a list, before the next is asked as well.
+const LIST_PATIENCE: Duration = Duration::from_secs(1);
 
 type Fetched<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -37,7 +37,7 @@ pub async fn published_document(trust: &Trust, period: Period) -> Option<Documen
     let (mut untried, mut pending) = (trust.committee().holders(), FuturesUnordered::new());
     loop {
         pending.extend(untried.next().map(|it| whole(trust, it, period)));
-        match tokio::time::timeout(PATIENCE, pending.next()).await {
+        match tokio::time::timeout(LIST_PATIENCE, pending.next()).await {
             Ok(Some(Ok(document))) if document.period() == period => return Some(document),
             Ok(None) => return None,
             Ok(Some(_)) | Err(_) => {}

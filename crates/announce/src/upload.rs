@@ -18,6 +18,9 @@ use tokio::time::{Instant, timeout_at};
 const TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_CAUSE_CHARS: usize = 300;
 
+/// How long one authority has before the next is asked as well.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+
 /// A verified receipt.
 #[derive(Clone, Debug)]
 pub struct Acknowledgement {

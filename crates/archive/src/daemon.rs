@@ -1,49 +1,24 @@
 //! Puts an archive's parts together.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::fmt::Display;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use lanternway_format::{Network, Trust};
 use lanternway_net::{Endpoint, accept, system_time};
 use tokio::net::TcpListener;
-use tokio::task::{JoinSet, block_in_place, yield_now};
-use tokio::time::{Instant, sleep};
+use tokio::task::{JoinSet, block_in_place};
 
-use crate::follow::{Progress, Replies, Signatures};
+use crate::follow::{Progress, Replies, Shared, Signatures, tick};
 use crate::{Index, Store, follow, locked, serve};
-
-const TICKS_PER_PERIOD: u32 = 8;
-const LONGEST_TICK: Duration = Duration::from_secs(30);
-/// How often the store is looked at for lists that are still to be fetched, reinforced or indexed.
-pub(crate) const UPKEEP_PAUSE: Duration = Duration::from_millis(500);
 
 /// An archive that has its folder and its port.
 pub struct Archive {
     shared: Arc<Shared>,
     listener: TcpListener,
     named: Vec<Endpoint>,
-}
-
-pub(crate) struct Shared {
-    pub store: Arc<Store>,
-    pub index: Index,
-    /// The kinds of work that failed when they were last tried.
-    pub failing: Mutex<BTreeSet<&'static str>>,
-    progress: Mutex<Progress>,
-    /// When it last got a list from behind its newest.
-    pub filled_at: Mutex<Option<Instant>>,
-    /// Held while a reply is decoded.
-    pub decoding: tokio::sync::Mutex<()>,
-    pub signatures: Signatures,
-    pub replies: Replies,
-    /// Held with any reply of unusual length.
-    pub long_reply: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Archive {
@@ -90,44 +65,6 @@ impl Archive {
         tasks.spawn(keep_index(shared));
         Ok(tasks.join_next().await.expect("there are tasks")?)
     }
-}
-
-impl Shared {
-    /// How often servers are asked.
-    pub fn tick(&self) -> Duration {
-        tick(self.store.network())
-    }
-
-    /// How far the search has come for what the store lacks now.
-    pub fn progress(&self) -> MutexGuard<'_, Progress> {
-        let mut progress = locked(&self.progress);
-        progress.follow(self.store.catalog());
-        progress
-    }
-
-    /// Records how some `work` went, for `/health`. The cause names the operator's files, so only the log has it.
-    pub fn note<T>(&self, work: &'static str, result: Result<T, impl Display>) -> Option<T> {
-        let mut failing = locked(&self.failing);
-        match &result {
-            Ok(_) if failing.remove(work) => tracing::info!("it can {work} again"),
-            Err(error) if failing.insert(work) => tracing::error!("can't {work}: {error:#}"),
-            _ => {}
-        }
-        result.ok()
-    }
-
-    /// Waits before the next step of some work, which had more to do, or none, or failed.
-    pub async fn pause(&self, has_more: Option<bool>) {
-        match has_more {
-            Some(true) => yield_now().await,
-            Some(false) => sleep(UPKEEP_PAUSE).await,
-            None => sleep(self.tick()).await,
-        }
-    }
-}
-
-fn tick(network: &Network) -> Duration {
-    LONGEST_TICK.min(network.schedule().length / TICKS_PER_PERIOD)
 }
 
 async fn keep_files(shared: Arc<Shared>) -> Infallible {

@@ -10,7 +10,6 @@ use lanternway_net::Clock;
 use crate::{
     Config,
     files::voids,
-    start::own_signer,
     store::{self, Store},
 };
 
@@ -62,4 +61,22 @@ pub(crate) fn read(config_file: &Path) -> Result<(Config, Network), FileError> {
     let network = lanternway_files::read_network(&config.network)?;
     voids::check(&config.keys, &network, &config.network)?;
     Ok((config, network))
+}
+
+/// The newest signing key. A successor's may lie in the folder too, and then the data folder tells whose this host is.
+pub(crate) fn own_signer(keyring: &Keyring, config: &Config) -> Result<Signer, FileError> {
+    let newest = keyring.signer()?;
+    let signers: Vec<_> = keyring.signers()?.into_iter().flatten().collect();
+    let Some(other) = signers.iter().rfind(|it| it.identity != newest.identity) else {
+        return Ok(newest);
+    };
+    let owner = Store::owner(config)?;
+    let own = signers.iter().rfind(|it| Some(it.identity) == owner);
+    own.cloned().ok_or_else(|| {
+        let (one, other) = (other.certificate.serial, newest.certificate.serial);
+        let cause = format!(
+            "signing-{one}.key and signing-{other}.key belong to different authorities; each needs its own `keys` and `data_dir`"
+        );
+        FileError::new(&config.keys, cause)
+    })
 }

@@ -24,6 +24,7 @@ mod link;
 mod mending;
 mod peers;
 mod public;
+mod replies;
 mod start;
 mod state;
 mod store;

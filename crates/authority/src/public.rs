@@ -65,13 +65,6 @@ impl Routes {
     }
 }
 
-pub fn binary_reply(body: impl Into<Bytes>) -> Response<Bytes> {
-    let mut reply = Response::new(body.into());
-    let binary = HeaderValue::from_static("application/octet-stream");
-    reply.headers_mut().insert(header::CONTENT_TYPE, binary);
-    reply
-}
-
 fn not_found() -> Response<Bytes> {
     text_reply(StatusCode::NOT_FOUND, "an authority has no such path")
 }

@@ -11,7 +11,7 @@ use lanternway_format::{Digest, Period, Testimony, ToldTime, revision};
 use lanternway_server::{Archive, Courier, Gate, text_reply};
 use tokio_util::sync::CancellationToken;
 
-use crate::{driver::since_boot, public::binary_reply, state::State};
+use crate::{driver::since_boot, replies::binary_reply, state::State};
 
 pub struct Testimonies {
     state: Arc<State>,

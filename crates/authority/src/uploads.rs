@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{inbox::Source, public::binary_reply, state::State};
+use crate::{inbox::Source, replies::binary_reply, state::State};
 
 /// The most uploads in the protocol's inbox. The protocol at once refuses those that their senders have
 /// no room for, so the rest wait only briefly, each on its own connection and in order.

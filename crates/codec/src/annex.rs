@@ -15,10 +15,9 @@ use crate::{
     DecodeError, Summary,
     adaptive::{Bit, Number},
     coder::{Coder, Decoder, Encoder},
-    frame,
+    frame::{self, named_base},
     header::Header,
     model::{Likeness, nickname, shared::Shared},
-    named_base,
 };
 
 /// The annex of `target` as a delta from that of `base`, for one who holds `target` without it.

@@ -5,10 +5,11 @@ use std::borrow::Cow;
 use lanternway_format::{EntryView, Fingerprint, Flags, LeanEntry, MAX_ENTRIES};
 
 use crate::{
-    DecodeError, ENTRY_BYTES,
+    DecodeError,
     adaptive::{Bit, Nibble, Number},
     coder::{Coder, Decoder, Encoder},
     families::Renaming,
+    limits::ENTRY_BYTES,
     model::{self, Fields, Likeness},
     newcomers::{self, Newcomers},
 };

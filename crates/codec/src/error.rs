@@ -5,7 +5,7 @@ use lanternway_format::{
     parts::MapError,
 };
 
-use crate::frame::{MAP_VERSION, VERSION};
+use crate::limits::{MAP_VERSION, VERSION};
 
 /// Why bytes don't rebuild a document.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,21 +1,16 @@
 //! The outside of a delta: what it rebuilds from what, its two sections, the signatures and any annex.
 
 use lanternway_format::{
-    AnyDocument, Endorsement, Form, Format, KeyCertificate, KeyRecord, MAX_DOCUMENT_BYTES, Period,
-    Seat, Signature, binary, limits::MAX_DELTA_BYTES,
+    AnyDocument, Body, Endorsement, Form, Format, KeyCertificate, KeyRecord, MAX_DOCUMENT_BYTES,
+    Period, Seat, Signature, binary, limits::MAX_DELTA_BYTES,
 };
 use serde::Deserialize;
 
 use crate::{
     DecodeError,
     coder::{Encoder, Sections},
+    limits::{MAP_VERSION, VERSION},
 };
-
-/// The format's version, and a delta's first byte.
-pub(crate) const VERSION: u8 = Format::V2 as u8;
-
-/// The first byte of a map's delta.
-pub(crate) const MAP_VERSION: u8 = 3;
 
 const MAX_SIGNATURES: usize = 255;
 
@@ -269,4 +264,16 @@ fn certificate_of(keys: &[KeyRecord], seat: Seat) -> Option<KeyCertificate> {
 fn checksum(document: &impl AnyDocument) -> [u8; 4] {
     let [a, b, c, d, ..] = document.digest().0;
     [a, b, c, d]
+}
+
+pub(crate) fn named_base<E>(
+    base: Option<&Body<E>>,
+    needed: Option<Period>,
+) -> Result<Option<&Body<E>>, DecodeError> {
+    let held = base.map(|base| base.period);
+    match needed {
+        None => Ok(None),
+        Some(_) if held == needed => Ok(base),
+        Some(needed) => Err(DecodeError::WrongBase { needed, held }),
+    }
 }

@@ -5,8 +5,11 @@ use std::path::{Path, PathBuf};
 
 use lanternway_format::{Digest, binary};
 
-use crate::config::{self, FileError};
 use crate::fs;
+use crate::{
+    config::{self, FileError},
+    draft,
+};
 
 /// The first line.
 pub const MAGIC: &[u8] = b"lanternway checked 1\n";
@@ -35,7 +38,7 @@ pub fn is_unchecked_record(bytes: &[u8]) -> bool {
 pub fn write(path: &Path, content: &[u8]) -> Result<(), FileError> {
     // It may have tens of megabytes, so it isn't copied.
     let pieces = [MAGIC, content, &Digest::of(content).0];
-    config::write_atomically_with(path, |file| {
+    draft::write_atomically_with(path, |file| {
         pieces.iter().try_for_each(|it| file.write_all(it))
     })
 }

@@ -2,7 +2,7 @@
 
 use std::{
     fmt,
-    io::{self, Read as _, Write as _},
+    io::{self, Read as _},
     path::{Path, PathBuf},
     str::FromStr,
 };
@@ -10,6 +10,7 @@ use std::{
 use lanternway_format::Network;
 use serde::{Deserialize, Deserializer, de::DeserializeOwned};
 
+pub use crate::draft::{write_atomically, write_atomically_with};
 use crate::fs::File;
 #[cfg(feature = "operator")]
 pub use crate::secrets::{
@@ -173,25 +174,6 @@ pub fn read_bytes(path: &Path, max_bytes: u64) -> Result<Vec<u8>, FileError> {
         ));
     }
     Ok(bytes)
-}
-
-/// Replaces a file durably: after a crash it has all of the old content or all of the new.
-///
-/// It keeps its owner, and a new file gets its folder's. Otherwise a command that root runs in a service's
-/// folder would leave files that the service can't read.
-pub fn write_atomically(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    write_atomically_with(path, |file| file.write_all(content))
-}
-
-/// The same, for content that depends on the new file itself.
-pub fn write_atomically_with(
-    path: &Path,
-    fill: impl FnOnce(&mut File) -> io::Result<()>,
-) -> Result<(), FileError> {
-    match crate::Draft::write_with(path, fill)?.commit()? {
-        true => Ok(()),
-        false => Err(FileError::new(path, "another program removed its draft")),
-    }
 }
 
 /// Only root can give a file away, and anyone else keeps it.

@@ -205,6 +205,25 @@ fn drafts_in(folder: &Path) -> impl Iterator<Item = (PathBuf, String)> {
     })
 }
 
+/// Replaces a file durably: after a crash it has all of the old content or all of the new.
+///
+/// It keeps its owner, and a new file gets its folder's. Otherwise a command that root runs in a service's
+/// folder would leave files that the service can't read.
+pub fn write_atomically(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    write_atomically_with(path, |file| file.write_all(content))
+}
+
+/// The same, for content that depends on the new file itself.
+pub fn write_atomically_with(
+    path: &Path,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> Result<(), FileError> {
+    match crate::Draft::write_with(path, fill)?.commit()? {
+        true => Ok(()),
+        false => Err(FileError::new(path, "another program removed its draft")),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::fs;

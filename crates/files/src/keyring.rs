@@ -10,7 +10,10 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::{self, FileError, MAX_TOML_BYTES};
+use crate::{
+    config::{self, FileError, MAX_TOML_BYTES},
+    draft,
+};
 use lanternway_format::{
     Digest, Handover, KeyCertificate, Network, PublicKey, Rank, RankedHandover, SecretKey, Signer,
     VoidPeriods,
@@ -169,7 +172,7 @@ impl Keyring {
                 "is a later hand-over for the same epoch",
             ));
         }
-        config::write_atomically(&path, handover_text(network, ranked).as_bytes())?;
+        draft::write_atomically(&path, handover_text(network, ranked).as_bytes())?;
         Ok(path)
     }
 
@@ -180,7 +183,7 @@ impl Keyring {
         handover: &Handover,
     ) -> Result<(), FileError> {
         let text = handover_text(network, &handover.clone().into());
-        config::write_atomically(&self.handover_path(handover), text.as_bytes())
+        draft::write_atomically(&self.handover_path(handover), text.as_bytes())
     }
 
     /// Finds a key or a revocation that was copied here under a name that isn't read. It may be one that was put aside on
@@ -296,7 +299,7 @@ impl CertificateFile {
     /// Writes it, in place of any file there.
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
         let text = toml::to_string(self).expect("a certificate has only TOML's types");
-        config::write_atomically(path, text.as_bytes())
+        draft::write_atomically(path, text.as_bytes())
     }
 }
 

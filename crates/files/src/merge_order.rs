@@ -5,7 +5,10 @@ use std::path::{Path, PathBuf};
 use lanternway_format::{Digest, MergeOrder, Network};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{self, FileError};
+use crate::{
+    config::{self, FileError},
+    draft,
+};
 
 const FORMAT: u32 = 1;
 
@@ -30,7 +33,7 @@ pub fn write(path: &Path, network: &Network, order: &MergeOrder) -> Result<(), F
         order: order.clone(),
     };
     let text = toml::to_string(&file).map_err(|error| FileError::new(path, error))?;
-    config::write_atomically(path, text.as_bytes())
+    draft::write_atomically(path, text.as_bytes())
 }
 
 /// Reads what [`write()`] wrote. Its approvals are not checked.

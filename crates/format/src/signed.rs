@@ -397,7 +397,7 @@ impl UnverifiedLean {
     pub fn parse(text: &[u8]) -> Result<Self, ParseError> {
         match text::format_of(text)? {
             Format::V1 => Ok(parse_v1(text)?.to_lean()),
-            Format::V2 => parse(text),
+            Format::V2 => parse_v2(text),
         }
     }
 
@@ -478,7 +478,7 @@ impl UnverifiedLean {
     }
 }
 
-pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
+fn parse_v2(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
     let mut reader = read(bytes, Form::List)?;
     LeanEntry::name_families(&mut reader.body.entries);
     let document = UnverifiedLean::new(reader.body, reader.annex, reader.signatures);

@@ -7,7 +7,7 @@ use std::{
 };
 
 use crate::{
-    AnyDocument, Committee, Digest, DocumentId, Endorsement, Epoch, Format, Handover,
+    AnyDocument, Committee, Digest, Document, DocumentId, Endorsement, Epoch, Format, Handover,
     HandoverError, Height, KeyCertificate, Member, Network, Period, PublicKey, Purpose, Revoked,
     Seat, Signature, Statement, Timestamp, Verified, Word, keys::verify_all_by_zip_215,
     revocation::Revocations,
@@ -197,6 +197,17 @@ impl Trust {
             trust.to_mut().revocations.remove_invented();
         }
         trust
+    }
+
+    /// What the votes behind `document` are checked against.
+    pub fn behind(
+        network: Arc<Network>,
+        document: &Document,
+        parent: Option<&Document>,
+    ) -> Result<Self, HandoverError> {
+        let mut trust = Self::new(network);
+        parent.into_iter().for_each(|parent| trust.learn(parent));
+        trust.extended_as_recorded(&document.body().handovers)
     }
 
     /// Takes up the hand-overs and revocations of a document, if it is the newest so far.

@@ -6,7 +6,7 @@ use lanternway_format::{
     Flags, Role,
     admission::params::{FULL_WEIGHT_AGE, GUARD_AGE, Rules, UNMEASURED_WEIGHT},
 };
-use lanternway_merge::continues;
+use lanternway_merge::{Opinion, continues};
 use lanternway_protocol::Subject;
 
 use super::{
@@ -74,6 +74,35 @@ impl Policy {
             }
         };
         Wanted { weight, measured }
+    }
+
+    /// The flags that don't depend on the other relays. It doesn't vote to lift the sanctions `left_alone`.
+    pub(crate) fn verdicts(&self, case: &Case<'_>, left_alone: Flags) -> Opinion {
+        let profile = case.subject.profile;
+        let is_relay = profile.role == Role::Relay;
+        // A bad exit could otherwise avoid the mark, or lose it, by turning into a cache and back.
+        let was_relay = (case.subject.listed).is_some_and(|it| it.profile.role == Role::Relay);
+        let can_be_bad = is_relay || was_relay || case.is_marked_as_bad() || case.past.has_hits();
+        let is_named = |sanction| case.past.naming(self, sanction, profile).is_some();
+        let verdicts = [
+            (Flags::RUNNING, case.running),
+            (Flags::VALID, Some(!is_named(Flags::VALID))),
+            (Flags::EXIT, Some(is_relay && case.is_exit)),
+            (
+                Flags::BAD_EXIT,
+                Some(can_be_bad && is_named(Flags::BAD_EXIT)),
+            ),
+        ];
+        let mut opinion = Opinion {
+            is_hit: case.past.is_hit(self, can_be_bad),
+            ..Opinion::default()
+        };
+        for (flag, verdict) in verdicts {
+            let verdict = verdict.filter(|_| !(case.past.imposed & left_alone).contains(flag));
+            opinion.known.set(flag, verdict.is_some());
+            opinion.set.set(flag, verdict == Some(true));
+        }
+        opinion
     }
 }
 

@@ -3,8 +3,8 @@
 use clap::Subcommand;
 use tokio::runtime::Builder;
 
-use crate::output::Output;
 use crate::{archive, inspect, mirror, node, operator, relay, scan, spool, up};
+use crate::{output::Output, runtime::block_on};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -70,7 +70,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     if command.serves_others() {
         spool::start()?;
     }
-    crate::block_on(command.runtime(), async {
+    block_on(command.runtime(), async {
         match command {
             Command::Node(command) => node::run(command, output).await,
             Command::Up(options) => up::run(options, output).await,

@@ -16,12 +16,15 @@ mod manuals;
 #[cfg(target_os = "linux")]
 mod mirror;
 #[cfg(target_os = "linux")]
+mod new_files;
+#[cfg(target_os = "linux")]
 mod node;
 #[cfg(target_os = "linux")]
 mod operator;
 mod output;
 #[cfg(target_os = "linux")]
 mod relay;
+mod runtime;
 #[cfg(target_os = "linux")]
 mod scan;
 mod signals;
@@ -33,10 +36,11 @@ mod values;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use tokio::runtime::Builder;
 
 use crate::output::Output;
+use runtime::block_on;
 
 const EXAMPLE: &str = match cfg!(target_os = "linux") {
     true => "Example:\n  lanternway up",
@@ -104,18 +108,6 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             lanternway_allocator::return_freed_memory_at_once();
             block_on(Builder::new_current_thread(), client::run(command, output))
         }
-        Command::Manuals(command) => manuals::run(command, output),
+        Command::Manuals(command) => manuals::run(command, Cli::command(), output),
     }
-}
-
-fn block_on(
-    mut runtime: Builder,
-    work: impl Future<Output = anyhow::Result<()>>,
-) -> anyhow::Result<()> {
-    let runtime = runtime.enable_all().build()?;
-    // Windows gives the main thread a stack of only a megabyte.
-    let result = runtime.block_on(Box::pin(work));
-    // Dropping the runtime would wait for blocking work, such as a name lookup that hangs.
-    runtime.shutdown_background();
-    result
 }

@@ -5,12 +5,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use clap::{CommandFactory, Subcommand};
+use clap::Subcommand;
 use clap_mangen::Man;
 use clap_mangen::roff::{Roff, roman};
 use serde_json::json;
 
-use crate::Cli;
 use crate::output::Output;
 
 #[derive(Subcommand)]
@@ -29,17 +28,17 @@ pub enum Command {
     },
 }
 
-pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
+pub fn run(command: Command, mut cli: clap::Command, output: &Output) -> anyhow::Result<()> {
     match command {
         Command::Completions { shell } => {
             let mut script = Vec::new();
-            clap_complete::generate(shell, &mut Cli::command(), "lanternway", &mut script);
+            clap_complete::generate(shell, &mut cli, "lanternway", &mut script);
             let script = String::from_utf8(script)?;
             output.report(&json!({ "script": script }), script.trim_end())
         }
         Command::Manuals { dir } => {
             std::fs::create_dir_all(&dir)
-                .and_then(|()| write_pages(built(), &dir))
+                .and_then(|()| write_pages(built(cli), &dir))
                 .with_context(|| format!("cannot write manual pages to {}", dir.display()))?;
             output.report(
                 &json!({ "dir": dir }),
@@ -50,8 +49,8 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
 }
 
 /// The command line, with the names and global options of its sub-commands filled in.
-fn built() -> clap::Command {
-    let mut command = Cli::command().disable_help_subcommand(true);
+fn built(cli: clap::Command) -> clap::Command {
+    let mut command = cli.disable_help_subcommand(true);
     command.build();
     command
 }

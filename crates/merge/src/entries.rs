@@ -9,13 +9,16 @@ use lanternway_format::{
 };
 
 use crate::{
-    Ballot, LONG_IDLE_DOCUMENTS, Opinion, Revisions, Version,
+    Ballot, Opinion, Revisions, Version,
     addresses::{self, AddressClaim},
     budget::{
         cost::{self, Vocabulary},
         size::Size,
     },
-    continues, hits, retired, tally,
+    continues, hits,
+    lifetimes::LONG_IDLE_DOCUMENTS,
+    opinion::{self, SANCTIONS},
+    retired, tally,
 };
 
 /// Fills in the entries and the retired keys of a body that has its header.
@@ -99,7 +102,7 @@ pub(crate) fn merge<'a>(
         // One that was dropped under a sanction returns under it, so lifting that takes as many as ever.
         let flags = parent.map(|_| entry.flags).or(last_flags);
         claims.push(merger.vote_on(parent, flags, &mut entry));
-        if version >= Version::V5 && !tally::sanctions(entry.flags).is_empty()
+        if version >= Version::V5 && !opinion::sanctions(entry.flags).is_empty()
             || version >= Version::V7 && !hits::is_cleared(network, &merger.opinions)
         {
             let of_listed = |(index, before)| merger.hits(index, before, &mut size);
@@ -232,7 +235,7 @@ fn apply(
 pub fn carried_flags(before: &Entry, profile: &Profile) -> Flags {
     if before.profile.role != profile.role {
         // Sanctions belong to the key, or a spell as a cache would lift them.
-        before.flags & tally::SANCTIONS
+        before.flags & SANCTIONS
     } else if continues(&before.profile, profile) {
         before.flags
     } else {
@@ -333,10 +336,10 @@ impl Merger<'_> {
     /// Whether the votes that haven't heard of a key at its new place could have made a majority for a
     /// sanction that it lacks. It then stays out of use until the next document, for which all judge it.
     fn may_be_sanctioned(&self, entry: &Entry) -> bool {
-        let lacking = tally::SANCTIONS - tally::sanctions(entry.flags);
+        let lacking = SANCTIONS - opinion::sanctions(entry.flags);
         lacking.iter().any(|sanction| {
             let clears = |opinion: &Opinion| {
-                !(tally::sanctions(opinion.set) & opinion.known).contains(sanction)
+                !(opinion::sanctions(opinion.set) & opinion.known).contains(sanction)
             };
             let ballots = self.ballots.iter();
             let judged = ballots.filter_map(|it| it.vote.on_place(&entry.profile, &self.revisions));

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
-    Body, Digest, Fallbacks, Handover, Network, NextHandover, Period, RequiredVersion, Word,
-    limits::MAX_PARAMS,
+    Body, Digest, Fallbacks, Handover, Network, NextHandover, Period, RequiredVersion, VoidPeriods,
+    Voidings, Word, limits::MAX_PARAMS,
 };
 
-use crate::{Ballot, Settings, Version, keys::Keys, tally};
+use crate::{Ballot, Settings, Version, ballot::handover, keys::Keys, tally};
 
 pub(crate) fn merge(
     version: Version,
@@ -58,11 +58,6 @@ pub(crate) fn merge(
         next_handover: next_handover(period, named, ballots),
         ..Body::default()
     }
-}
-
-/// The hand-over that takes effect with the merged document.
-pub(crate) fn handover<'a>(ballots: &[Ballot<'a>]) -> Option<&'a Handover> {
-    (ballots.iter()).find_map(|ballot| ballot.vote.handover.as_ref())
 }
 
 fn params(
@@ -183,4 +178,17 @@ fn next_handover(
             handover: carried().find(has_majority)?.clone(),
         })
     })
+}
+
+/// The runs that a majority names. Each keeps the height at which it first had one.
+pub(crate) fn voidings(old: &Body, ballots: &[Ballot<'_>]) -> Voidings {
+    let named = || ballots.iter().flat_map(|ballot| &ballot.vote.settings.void);
+    let has_majority =
+        |void: &&VoidPeriods| named().filter(|it| it == void).count() > ballots.len() / 2;
+    let agreed = BTreeSet::from_iter(named().filter(has_majority));
+    let dated = agreed.into_iter().take(Voidings::MAX_RUNS).map(|void| {
+        let since = old.voidings.0.get(void);
+        (*void, since.copied().unwrap_or(old.height.next()))
+    });
+    Voidings(dated.collect())
 }

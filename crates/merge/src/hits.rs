@@ -6,7 +6,10 @@ use lanternway_format::{
     Body, Entry, Flags, Hit, Network, Sanctioned, Selectors, admission::params::Rules,
 };
 
-use crate::{Ballot, Opinion, tally};
+use crate::{
+    Ballot, Opinion,
+    opinion::{self, SANCTIONS},
+};
 
 /// The hit to record of the parent's entry at this index. It takes more votes than there can be liars, so
 /// those can't tie a relay to its address, and nor can the loss of `Valid` on a crowded one.
@@ -46,10 +49,10 @@ pub(crate) fn add(hits: &mut Vec<Hit>, hit: Hit) {
 /// The records of unlisted identities in `body`: the parent's, and those of the entries just `dropped`.
 pub(crate) fn of_unlisted(old: &Body, body: &Body, dropped: &[Entry]) -> Vec<Sanctioned> {
     // One that was only named returns at age 0, as a new identity could. So it takes no room from the sanctioned.
-    let sanctioned = (dropped.iter()).filter(|it| !tally::sanctions(it.flags).is_empty());
+    let sanctioned = (dropped.iter()).filter(|it| !opinion::sanctions(it.flags).is_empty());
     let added = sanctioned.map(|entry| Sanctioned {
         id: entry.id(),
-        flags: entry.flags & tally::SANCTIONS,
+        flags: entry.flags & SANCTIONS,
         hits: entry.hits().collect(),
     });
     let is_needed = |record: &Sanctioned| {

@@ -6,7 +6,7 @@ use lanternway_format::{
     Body, Handover, Height, KeyRecord, MAX_BATCH_LEAD, Network, PublicKey, Revocation, Seat,
 };
 
-use crate::{Ballot, Version, is_expired};
+use crate::{Ballot, Version, ballot::handover, is_expired};
 
 /// As in a [`Body`].
 pub(crate) struct Keys {
@@ -93,7 +93,7 @@ pub(crate) fn stated(
     mut keys: BTreeMap<Seat, PublicKey>,
     key_in: impl Fn(&Ballot<'_>) -> Option<PublicKey>,
 ) -> BTreeMap<Seat, PublicKey> {
-    let handover = crate::header::handover(ballots);
+    let handover = handover(ballots);
     if let Some(vacated) = handover.filter(|handover| changes_identity(network, old, handover)) {
         keys.remove(&vacated.seat);
     }

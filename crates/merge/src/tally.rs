@@ -7,7 +7,7 @@
 
 use lanternway_format::{Flags, Network};
 
-use crate::Opinion;
+use crate::{Opinion, sanctions};
 
 /// More than half of the seats, however many voted: five of nine.
 pub(crate) fn majority_of_seats(network: &Network) -> usize {
@@ -44,14 +44,6 @@ impl Opinion {
     ) -> usize {
         needed(parent, flag, merged, majority_of_seats(network))
     }
-}
-
-/// The flags that an operator can turn against an entry.
-pub(crate) const SANCTIONS: Flags = Flags::BAD_EXIT.union(Flags::VALID);
-
-/// The sanctions that these flags impose: `BadExit` if it is set, and `Valid` if it isn't.
-pub fn sanctions(flags: Flags) -> Flags {
-    (flags ^ Flags::VALID) & SANCTIONS
 }
 
 /// Lifting a sanction takes `majority_of_seats` votes. Imposing one takes only a majority of those

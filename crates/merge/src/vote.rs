@@ -1,5 +1,7 @@
 //! What one authority thinks, and how that travels: as its difference from the parent.
 
+mod head;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
@@ -14,11 +16,8 @@ use lanternway_format::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{
-    Contribution, MergeOffer, Version,
-    head::{self, Head, Names, Tail},
-    tally, weight,
-};
+use crate::{Contribution, MergeOffer, Opinion, Version, weight};
+use head::{Head, Names, Tail};
 
 /// One authority's input to the merge, relative to a parent document.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -112,57 +111,6 @@ impl Revisions {
         let key = Self::key(self.version, profile);
         let from = self.all[self.all.partition_point(|(other, _)| *other < key)..].iter();
         from.map_while(move |(other, digest)| (*other == key).then_some(digest))
-    }
-}
-
-/// An opinion on one entry. The default abstains on everything.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Opinion {
-    /// The flags that it has an opinion on.
-    pub known: Flags,
-    /// Those of them that it would set.
-    pub set: Flags,
-    /// In kB/s. Travels with three significant digits.
-    pub weight: Option<u32>,
-    /// Whether that weight is a scanner's.
-    pub measured: Option<bool>,
-    /// Whether the second address of the parent's entry answers.
-    pub second_answers: Option<bool>,
-    /// It abstains on `Running` only because no relay at all has answered it for long, and the fault
-    /// may be its own.
-    pub is_unheard: bool,
-    /// Its operator names the parent's entry by a family or range that none of its [hits](Entry::hits) has.
-    pub is_hit: bool,
-}
-
-impl Opinion {
-    /// Its vote on one flag.
-    pub fn on(&self, flag: Flags) -> Option<bool> {
-        self.known.contains(flag).then_some(self.set.contains(flag))
-    }
-
-    /// What still holds of an opinion on `old`, once its key is at the place of `new`.
-    fn after_move(self, old: &Profile, new: &Profile) -> Self {
-        // It can't lift a sanction, since the new address may be one that its operator names.
-        let imposed = tally::sanctions(self.set);
-        // A relay's merits go with its key. A cache is tested anew at each address.
-        let kept = Some(self).filter(|_| [old.role, new.role] == [Role::Relay; 2]);
-        let merits = kept.map_or(Flags::empty(), |_| {
-            Flags::FAST | Flags::STABLE | Flags::GUARD
-        });
-        let mut known = self.known & (imposed | merits);
-        // Nobody ranks a relay that it finds down, so one that kept leaving would keep them for ever.
-        if self.on(Flags::RUNNING) == Some(false) {
-            known |= merits;
-        }
-        Self {
-            known,
-            set: self.set & known,
-            second_answers: None,
-            is_unheard: false,
-            is_hit: false,
-            ..kept.unwrap_or_default()
-        }
     }
 }
 

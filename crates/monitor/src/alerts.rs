@@ -7,10 +7,9 @@ use lanternway_protocol::{Loss, Waiting};
 use super::{
     Alert, Freshness, Level, Outcome, Peer, Span, Status,
     health::{offset, seat, wrong_clock},
-    reports,
 };
 use crate::{
-    Observed, list_alerts,
+    Observed, lifetimes, list_alerts,
     record::{CHANGED_NETWORK, MAX_PERIODS, Record, SLOW_WRITE, STORAGE, UNTRIED_CONFIGURATION},
     recovery::Recovery,
 };
@@ -22,7 +21,7 @@ pub fn peer_port(state: &Observed, status: &Status) -> Result<(), String> {
         .iter()
         .filter(|peer| peer.identity != status.identity);
     let linked: Vec<_> = others.filter(|peer| peer.connected).collect();
-    let patience = reports::lifetime(state.network.schedule());
+    let patience = lifetimes::lifetime(state.network.schedule());
     // While its disk refuses or holds up writes it asks nothing, and peers don't answer a revoked key.
     let has_asked = {
         let record = state.record();

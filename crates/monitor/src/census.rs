@@ -3,10 +3,7 @@
 use std::fmt;
 
 use lanternway_format::{Body, Flags, Network, Standing, admission::params::Rules};
-use lanternway_server::Archive;
 use serde::{Deserialize, Serialize};
-
-use crate::Observed;
 
 /// A supply is compared with its median over this many earlier lists. So a lasting change is an alert for half as many.
 pub(crate) const USUAL_LISTS: usize = 12;
@@ -57,17 +54,6 @@ impl Census {
             }
         }
         census
-    }
-}
-
-/// Counts the stored lists before the newest, so that a restart hides no fall. Blocks while it reads.
-pub(crate) fn recall(state: &Observed, archive: &Archive) {
-    let parent = |list: &Body| archive.load(list.parent?.period).ok()?;
-    let newest = state.list.borrow().clone();
-    let earlier = std::iter::successors(newest.and_then(|it| parent(&it)), |it| parent(it.body()));
-    for list in earlier.take(USUAL_LISTS) {
-        let census = Census::of(&state.network, list.body());
-        state.record().add_census(list.period(), census);
     }
 }
 

@@ -128,8 +128,7 @@ impl EvidenceFolder {
                 Some(parent) => Some(archive.load(parent.period).ok()??),
                 None => None,
             };
-            let founders = Trust::new(state.network.clone());
-            let trust = Merged::trust_for(founders, &document, parent.as_ref()).ok()?;
+            let trust = Trust::behind(state.network.clone(), &document, parent.as_ref()).ok()?;
             // It has checked these signatures and made this merge once. Doing so again would take half a second.
             let votes = evidence.open_votes(&trust, parent.as_deref()).ok()?;
             let uploads = Merged::named(&votes, evidence.unchecked_uploads(&trust));

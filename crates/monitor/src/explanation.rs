@@ -19,21 +19,11 @@ pub struct Merged {
     pub votes: Vec<(Seat, Vote)>,
     /// The uploads that the votes name, from [`Self::named`].
     pub uploads: Vec<SignedDescriptor>,
-    /// From [`Self::trust_for`].
+    /// From [`Trust::behind`].
     pub trust: Trust,
 }
 
 impl Merged {
-    /// What the votes behind `document` are checked against.
-    pub fn trust_for(
-        mut founders: Trust,
-        document: &Document,
-        parent: Option<&Document>,
-    ) -> Result<Trust, lanternway_format::HandoverError> {
-        parent.into_iter().for_each(|parent| founders.learn(parent));
-        founders.extended_as_recorded(&document.body().handovers)
-    }
-
     /// Those of `uploads` that the votes name, in the order of their relays' ids.
     pub fn named(
         votes: &[(Seat, Vote)],

@@ -11,10 +11,10 @@ use super::{
     NextList, Outcome, Outlook, Peer, Proof, Reboot, Refusal, Round, Sample, SittingOut, Span,
     Status, alerts, health, identities,
     mesh::{End, Mesh},
-    participation, reports, rounds,
+    participation, rounds,
 };
 use crate::{
-    Census, Observed,
+    Census, Observed, lifetimes,
     record::{MAX_PERIODS, Record},
 };
 
@@ -43,7 +43,7 @@ pub fn status(state: &Observed, own: &Report, now: Timestamp) -> Status {
     let epoch = list.as_ref().map_or(0, |list| list.handovers.len());
     let committee =
         (record.trust.committee_at(Epoch(epoch as u32))).unwrap_or(record.trust.committee());
-    let is_recent = |at| now.since(at) < reports::lifetime(schedule);
+    let is_recent = |at| now.since(at) < lifetimes::lifetime(schedule);
     let report_of = |identity: &PublicKey| match record.reports.get(identity) {
         _ if *identity == record.identity => Some(own),
         Some((at, report)) if is_recent(*at) => Some(report),
@@ -213,7 +213,7 @@ fn outlook(
         quorum: committee.quorum(),
         is_cut_off: mesh.out_of_touch() >= committee.quorum(),
         is_behind: reports.filter(|it| it.newest > newest).count() > committee.liars(),
-        blind_ms: Some(reports::blind_time(schedule).as_millis() as i64),
+        blind_ms: Some(lifetimes::blind_time(schedule).as_millis() as i64),
     }
 }
 

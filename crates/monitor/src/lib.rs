@@ -20,6 +20,8 @@ mod fallbacks;
 mod gather;
 mod health;
 mod identities;
+mod level;
+mod lifetimes;
 mod limits;
 mod list_alerts;
 mod list_metrics;
@@ -42,6 +44,7 @@ mod search;
 pub mod split;
 mod status;
 mod survey;
+mod telling;
 #[cfg(test)]
 mod tests;
 pub mod vigil;
@@ -69,7 +72,8 @@ pub use check::{Check, NoPass};
 use evidence::EvidenceFolder;
 pub use evidence::MAX_EVIDENCE_BYTES;
 pub use explanation::{Ballot, Explanation, FlagTally, Merged, WeightTally};
-pub use mesh::{Link, LinkFaults};
+pub use level::Level;
+use lifetimes::lifetime;
 pub use observed::{Observed, PeerTraffic, Peers};
 pub use outlook::{NextList, Outlook};
 pub use participation::{Reboot, SittingOut};
@@ -91,7 +95,7 @@ pub struct Monitor {
     runtime: Handle,
     allowances: Allowances,
     refused_uploads: RefusedUploads,
-    glance: watch::Sender<Option<vigil::Glance>>,
+    glance: watch::Sender<Option<Glance>>,
 }
 
 /// Apart, so that a flood of one kind of request leaves the others working.
@@ -231,8 +235,8 @@ impl Monitor {
         gather::status(&self.state, &self.report(now), now)
     }
 
-    fn recent_glance(&self, now: Timestamp) -> Option<vigil::Glance> {
-        let lifetime = reports::lifetime(self.state.network.schedule());
+    fn recent_glance(&self, now: Timestamp) -> Option<Glance> {
+        let lifetime = lifetime(self.state.network.schedule());
         let glance = self.glance.borrow().clone();
         glance.filter(|it| now.since(it.outlook.now) < lifetime)
     }
@@ -348,4 +352,12 @@ fn reply(content_type: &'static str, body: impl Into<Bytes>) -> Response<Bytes> 
         reply.headers_mut().insert(name, value);
     }
     reply
+}
+
+/// What the status said a moment ago. `/health` has no limit on its rate, so it can't work that out itself.
+#[derive(Clone)]
+pub(crate) struct Glance {
+    pub outlook: Outlook,
+    /// What is wrong with its peer port, and with the links between all authorities.
+    pub link_faults: Vec<String>,
 }

@@ -1,5 +1,7 @@
 //! A bounded memory of what happened lately, for status, metrics and audits. It also writes the log.
 
+mod absences;
+
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     fmt,
@@ -16,11 +18,12 @@ use lanternway_protocol::{Equivocation, Event, Evidence, Waiting, Work, message:
 use tokio::time::Instant;
 use tracing::{debug, error, info, warn};
 
-use crate::{Census, Check, NoPass, Survey, reports};
+use crate::{Census, Check, NoPass, Survey, lifetimes};
 use crate::{
     cache_reading::CacheReading,
     recovery::{Recovery, way_to_found},
 };
+use absences::Absences;
 
 pub(crate) const MAX_PERIODS: usize = 72;
 
@@ -101,7 +104,7 @@ pub struct Record {
     pub caches: Vec<CacheReading>,
     /// When they were asked.
     pub caches_asked_at: Option<Timestamp>,
-    pub(crate) absences: crate::absence::Absences,
+    pub(crate) absences: Absences,
     /// Of the latest documents, some of them from before the start.
     pub(crate) censuses: BTreeMap<Period, Census>,
     /// The votes behind the newest document of which it has them.
@@ -261,7 +264,7 @@ impl Record {
                 round_trip,
             } => {
                 let schedule = *self.trust.network().schedule();
-                let (open, limit) = (schedule.round_at(at), reports::answer_lifetime(&schedule));
+                let (open, limit) = (schedule.round_at(at), lifetimes::answer_lifetime(&schedule));
                 if round_trip > limit && at - round_trip < schedule.cut(open) + limit {
                     self.period(open).slow.insert(peer);
                 }

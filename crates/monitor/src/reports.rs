@@ -1,38 +1,15 @@
-//! What each authority tells its peers of its own links and health, and how long that is believed.
-
-use std::{sync::Arc, time::Duration};
+//! What each authority tells its peers of its own links and health.
 
 use lanternway_format::{PublicKey, Schedule, Timestamp};
-use lanternway_protocol::{Timing, message::Report};
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::{Instant, sleep},
-};
+use lanternway_protocol::message::Report;
 
-use super::{Monitor, health};
-use crate::Observed;
+use super::health;
 use crate::record::Record;
-
-/// A link whose answer to a ping is later than this is broken, or may be too slow for votes.
-const SLOWEST_ANSWER: Duration = Duration::from_secs(3);
-
-/// How long whatever comes with each ping stands for the present. Three in a row may be lost or late.
-pub(super) fn lifetime(schedule: &Schedule) -> Duration {
-    Timing::new(schedule).ping * 4
-}
-
-/// How long a peer's answer shows that the link to it works.
-pub(super) fn answer_lifetime(schedule: &Schedule) -> Duration {
-    lifetime(schedule).min(Timing::new(schedule).ping + SLOWEST_ANSWER)
-}
-
-/// How long a link can be broken before every report shows it.
-pub(super) fn blind_time(schedule: &Schedule) -> Duration {
-    answer_lifetime(schedule) + Timing::new(schedule).resend
-}
+pub use crate::telling::send;
+use crate::{Observed, lifetimes::answer_lifetime};
 
 /// `linked` names the peers to which this authority has a link.
-pub(super) fn own(state: &Observed, linked: &[PublicKey], now: Timestamp) -> Report {
+pub(crate) fn own(state: &Observed, linked: &[PublicKey], now: Timestamp) -> Report {
     let answered_by = answering(&state.record(), state.network.schedule(), now);
     let mut reaches = linked.to_vec();
     reaches.sort();
@@ -57,44 +34,4 @@ fn answering(record: &Record, schedule: &Schedule, now: Timestamp) -> Vec<Public
     let answers = (record.clocks.iter())
         .filter(|(peer, it)| now.since(it.at) < answer_lifetime(schedule) && !was_slow(*peer));
     answers.map(|(peer, _)| *peer).collect()
-}
-
-/// Keeps telling the peers, until it is dropped.
-pub async fn send(monitor: Arc<Monitor>) {
-    let straight = |report: &Report| monitor.links.tell_straight(report);
-    let in_turn = |report, place| monitor.links.tell(report, place);
-    let own = || monitor.report(monitor.state.clock.now());
-    keep_telling(&monitor.state, own, in_turn, straight).await;
-}
-
-/// Reports each change soon, and otherwise as often as it pings.
-///
-/// A report waits behind the protocol's writes, as a vote would, so good news proves that a vote would get out.
-/// Bad news also goes `straight` to the links, since a failed write may be its cause.
-pub(super) async fn keep_telling(
-    state: &Observed,
-    own: impl Fn() -> Report,
-    in_turn: impl Fn(Report, OwnedSemaphorePermit),
-    straight: impl Fn(&Report),
-) {
-    let timing = Timing::new(state.network.schedule());
-    let (mut told, mut due, mut could_vote) = (None, Instant::now(), true);
-    // While a hung disk holds the protocol up, reports must not pile up before it.
-    let room = Arc::new(Semaphore::new(1));
-    loop {
-        let report = own();
-        if could_vote && !report.can_vote {
-            straight(&report);
-            // An older report may still be queued, and must be followed by a new one.
-            told = None;
-        }
-        could_vote = report.can_vote;
-        if (told.as_ref() != Some(&report) || due <= Instant::now())
-            && let Ok(place) = room.clone().try_acquire_owned()
-        {
-            (told, due) = (Some(report.clone()), Instant::now() + timing.ping);
-            in_turn(report, place);
-        }
-        sleep(timing.resend).await;
-    }
 }

@@ -1,6 +1,8 @@
 //! An authority's account of the network, from which the page, the metrics and `lanternway status`
 //! are all made. It is that authority's word, and is not signed.
 
+mod links;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
@@ -12,8 +14,10 @@ use lanternway_format::{
 use lanternway_protocol::{Equivocation, Step, Waiting};
 use serde::{Deserialize, Serialize};
 
-use super::{Census, Check, LinkFaults, Outlook, Reboot, SittingOut, Span};
+use super::{Census, Check, Outlook, Reboot, SittingOut, Span};
+use crate::Level;
 pub use crate::cache_reading::{CacheReading, Freshness};
+pub use links::{Link, LinkFaults};
 
 /// What `/v1/status` gives.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -176,18 +180,6 @@ impl Alert {
     pub fn is_accusation(&self) -> bool {
         self.text.contains(ACCUSATION)
     }
-}
-
-/// How urgent an alert is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Level {
-    /// The directory, or this authority, is failing.
-    Critical,
-    /// It works, with less to spare.
-    Warning,
-    /// Nothing is wrong.
-    Notice,
 }
 
 /// A member of the committee.
@@ -447,16 +439,6 @@ impl fmt::Display for Outcome {
             Self::Missed => "missed",
             Self::Unseen => "unseen",
             Self::Void => "void",
-        })
-    }
-}
-
-impl fmt::Display for Level {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Self::Critical => "critical",
-            Self::Warning => "warning",
-            Self::Notice => "notice",
         })
     }
 }

@@ -3,25 +3,19 @@
 use std::{sync::Arc, time::Duration};
 
 use lanternway_format::Body;
+use lanternway_server::Archive;
 use tracing::{info, warn};
 
-use super::{Monitor, Outlook, Survey, alerts, census, health};
+use super::{Monitor, Survey, alerts, health};
+use crate::{Census, Glance, Observed, census::USUAL_LISTS};
 
 const MAX_INTERVAL: Duration = Duration::from_secs(5);
-
-/// What the status said a moment ago. `/health` has no limit on its rate, so it can't work that out itself.
-#[derive(Clone)]
-pub(crate) struct Glance {
-    pub outlook: Outlook,
-    /// What is wrong with its peer port, and with the links between all authorities.
-    pub link_faults: Vec<String>,
-}
 
 /// Runs until it is dropped.
 pub async fn keep(monitor: Arc<Monitor>) {
     let interval = (monitor.state.network.schedule().length / 8).min(MAX_INTERVAL);
     let (state, archive) = (monitor.state.clone(), monitor.archive.clone());
-    tokio::task::spawn_blocking(move || census::recall(&state, &archive));
+    tokio::task::spawn_blocking(move || recall(&state, &archive));
     let (mut told, mut surveyed) = (Vec::new(), None);
     loop {
         survey_newest(&monitor, &mut surveyed);
@@ -64,4 +58,15 @@ fn survey_newest(monitor: &Monitor, last: &mut Option<Arc<Body>>) -> Option<()> 
     let survey = Survey::of(&list, parent.as_deref(), &evidence, committee)?;
     state.record().add_survey(survey);
     Some(())
+}
+
+/// Counts the stored lists before the newest, so that a restart hides no fall. Blocks while it reads.
+pub(crate) fn recall(state: &Observed, archive: &Archive) {
+    let parent = |list: &Body| archive.load(list.parent?.period).ok()?;
+    let newest = state.list.borrow().clone();
+    let earlier = std::iter::successors(newest.and_then(|it| parent(&it)), |it| parent(it.body()));
+    for list in earlier.take(USUAL_LISTS) {
+        let census = Census::of(&state.network, list.body());
+        state.record().add_census(list.period(), census);
+    }
 }

@@ -6,6 +6,7 @@
 #![warn(missing_docs)]
 
 mod condition;
+mod config;
 mod credentials;
 mod documents;
 mod error;
@@ -24,6 +25,7 @@ mod settings;
 mod shared;
 
 pub use condition::Report;
+pub use config::RelayConfig;
 pub use error::RelayError;
 pub use evidence::{read_evidence, write as write_evidence};
 pub use host::{Board, Host, HostConfig, HostStatus};
@@ -31,4 +33,4 @@ pub use lanternway_announce::Margin;
 pub use offline::Master;
 pub use proofs::KeyProofs;
 pub use relay::{Outcome, Relay};
-pub use settings::{RelayConfig, Settings};
+pub use settings::Settings;

@@ -11,8 +11,10 @@ use lanternway_net::wire::{self, BEFORE_PREFIX, EVIDENCE_PREFIX, MAX_UPDATE_BYTE
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
-use super::{Want, check_votes, download, keep};
-use crate::daemon::{Shared, UPKEEP_PAUSE};
+use super::{
+    Want, check_votes, download, keep,
+    shared::{Shared, UPKEEP_PAUSE},
+};
 use crate::{MAX_VOTES_BYTES, PERIOD_PREFIX};
 
 /// Of what an archive says of one period.

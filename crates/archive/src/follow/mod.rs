@@ -4,6 +4,7 @@ mod gaps;
 mod newest;
 mod progress;
 mod requests;
+mod shared;
 mod turns;
 mod twins;
 mod wants;
@@ -20,12 +21,10 @@ use lanternway_protocol::{Evidence, message::Certificate};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep};
 
-use crate::daemon::Shared;
 use crate::{Store, locked};
-pub(crate) use newest::Replies;
 pub(crate) use progress::Progress;
 use requests::download;
-pub(crate) use twins::Signatures;
+pub(crate) use shared::{Replies, Shared, Signatures, tick};
 pub(crate) use wants::Want;
 
 /// Each source has a task, so that a slow one holds up no other.
@@ -64,17 +63,6 @@ pub(crate) async fn run(shared: Arc<Shared>, named: Vec<Endpoint>) -> Infallible
     }
 }
 
-/// What the votes behind `list` are checked against.
-pub fn trust_behind(
-    network: &Arc<Network>,
-    list: &Document,
-    parent: Option<&Document>,
-) -> anyhow::Result<Trust> {
-    let mut trust = Trust::new(network.clone());
-    parent.into_iter().for_each(|parent| trust.learn(parent));
-    Ok(trust.extended_as_recorded(&list.body().handovers)?)
-}
-
 /// Checks that `bytes` are worth keeping as the votes behind `list`: they are signed, the list names them, and no
 /// upload is missing. Votes that merge to another list are kept too, since they are the proof of that.
 ///
@@ -91,7 +79,10 @@ pub fn check_votes(
         evidence.votes_digest() == body.votes,
         "they are other votes"
     );
-    let (trust, parent) = (trust_behind(network, list, parent)?, parent.map(|it| &**it));
+    let (trust, parent) = (
+        Trust::behind(network.clone(), list, parent)?,
+        parent.map(|it| &**it),
+    );
     // Only what an authority has signed is worth the memory that opening it takes.
     evidence.check_votes(&trust, parent)?;
     // Votes have the format of their parent's version, which is the later one after an order back.

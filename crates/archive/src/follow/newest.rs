@@ -1,13 +1,12 @@
 //! Asks a source for each new list. One copy would do, but a twin, or a list that will be passed over, may reach
 //! only one of them.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Mutex;
-use std::time::Duration;
 
 use anyhow::ensure;
-use lanternway_fetch::{Link, Rank, SourceError, open_patiently, rebuild};
+use lanternway_fetch::{Rank, SourceError, open_patiently, rebuild};
 use lanternway_format::{Digest, Document, DocumentId, Period, Trust, UnverifiedDocument};
 use lanternway_net::http::{self, HttpError};
 use lanternway_net::wire::{self, MAX_UPDATE_BYTES, NOW_QUERY};
@@ -15,32 +14,12 @@ use lanternway_net::{Backoff, Endpoint};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use super::requests::USUAL_REPLY_BYTES;
 use super::{download, keep, twins};
-use crate::{daemon::Shared, locked};
+use super::{requests::USUAL_REPLY_BYTES, shared::Shared};
+use crate::locked;
 
 /// Sources are seldom more than a few lists apart.
 const REMEMBERED_REPLIES: usize = 16;
-
-/// What spares an archive the work of getting one list from every source.
-pub struct Replies {
-    /// For the sources that share no list with it yet, and so would each send a snapshot.
-    snapshots: Link,
-    /// The stored lists that recent replies gave.
-    decoded: Mutex<VecDeque<(ReplyName, DocumentId)>>,
-}
-
-/// A reply's base, and the digest of all before its signatures.
-type ReplyName = (Option<DocumentId>, Digest);
-
-impl Replies {
-    pub fn new(tick: Duration) -> Self {
-        Self {
-            snapshots: Link::new(tick).sparing(8 * tick),
-            decoded: Mutex::default(),
-        }
-    }
-}
 
 pub async fn watch(shared: &Shared, server: &Endpoint, is_named: bool) -> Infallible {
     let known = Mutex::default();

@@ -8,7 +8,7 @@ use lanternway_net::http::{self, HttpError};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Duration, timeout};
 
-use crate::daemon::Shared;
+use super::shared::Shared;
 
 /// What every source may make it hold at once. The votes of 8,000 relays have a fiftieth of this.
 pub const USUAL_REPLY_BYTES: usize = 16 << 20;

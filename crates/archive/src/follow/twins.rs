@@ -1,6 +1,6 @@
 //! Looks for twins among the lists that a source published while the archive wasn't watching it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Mutex;
 
@@ -13,15 +13,11 @@ use lanternway_server::HISTORY_DOCUMENTS;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use super::gaps::fetch_list;
-use crate::{daemon::Shared, locked};
+use super::{gaps::fetch_list, shared::Shared};
+use crate::locked;
 
 /// The end of a list's text that is asked for. It has every signature of fifteen seats.
 const TAIL_BYTES: usize = 4096;
-
-/// The signature lines of recent lists, so that each is rebuilt once for all sources.
-#[derive(Default)]
-pub struct Signatures(tokio::sync::Mutex<BTreeMap<DocumentId, BTreeSet<Vec<u8>>>>);
 
 /// `known` has the periods whose lists the source has shown. Nothing of it is stored, so each start asks again.
 pub async fn search(

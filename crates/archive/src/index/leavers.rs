@@ -1,4 +1,4 @@
-//! The last [`Row`](super::tables::Row) of each relay that has left the list.
+//! The last [`Row`](crate::index::row::Row) of each relay that has left the list.
 //!
 //! Each shelf has its own, so making one again loses nothing that another gave. Many rows share a value, since
 //! stepping through the database costs more than reading a row.

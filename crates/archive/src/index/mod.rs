@@ -5,6 +5,7 @@
 mod guarded;
 mod leavers;
 mod query;
+mod row;
 mod search;
 mod tables;
 mod totals;
@@ -25,8 +26,8 @@ use guarded::GuardedFile;
 use leavers::LEAVERS;
 pub(crate) use query::parameters;
 pub use query::{MAX_CHANGES, MAX_RELAYS, Query};
+pub(crate) use row::Row;
 pub use search::{Found, Point, Relay};
-pub(crate) use tables::Row;
 use tables::{Batch, CHANGES, SHELVES};
 use totals::TOTALS;
 pub use totals::{Sum, Totals};

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use ipnet::IpNet;
 use lanternway_format::{Document, Fingerprint, Flags, Period, PublicKey};
 
-use super::tables::Row;
+use super::row::Row;
 
 /// The most relays in a page.
 pub const MAX_RELAYS: usize = 500;

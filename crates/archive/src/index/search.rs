@@ -8,9 +8,9 @@ use lanternway_format::{
 use redb::{ReadOnlyTable, ReadableTable as _};
 use serde::{Serialize, Serializer};
 
-use super::leavers::Drawer;
-use super::tables::{CHANGES, Change, Id, Row, relay_in};
+use super::tables::{CHANGES, Change, Id, relay_in};
 use super::{Query, View};
+use super::{leavers::Drawer, row::Row};
 
 /// Former relays grow in number for ever, and one request must stay short.
 const MAX_SEARCHED_LEAVERS: usize = 100_000;

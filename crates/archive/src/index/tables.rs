@@ -1,16 +1,16 @@
 //! What the index stores, and how a run of lists is added to it.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, SocketAddrV4, SocketAddrV6};
 
-use lanternway_format::{
-    Contact, Document, DocumentId, Entry, Fingerprint, Period, PublicKey, Role, binary,
-};
+use lanternway_format::{Document, DocumentId, Entry, Fingerprint, Period, Role, binary};
 use redb::{ReadableTable as _, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
-use super::leavers;
 use super::totals::{self, Totals};
+use super::{
+    leavers,
+    row::{Listing, Row},
+};
 use crate::store::Shelf;
 
 pub type Id = [u8; size_of::<Fingerprint>()];
@@ -20,63 +20,11 @@ pub const SHELVES: TableDefinition<u64, &[u8]> = TableDefinition::new("shelves")
 /// By shelf and relay, its [`Change`]s end to end. A shelf starts with one for every relay, so each is made by itself.
 pub const CHANGES: TableDefinition<(u64, &Id), &[u8]> = TableDefinition::new("changes");
 
-/// What a list says of a relay. It borrows, so that a search through all rows allocates nothing.
-#[derive(Serialize, Deserialize)]
-pub struct Row<'a> {
-    pub period: Period,
-    pub nickname: &'a str,
-    pub contact: Option<&'a str>,
-    pub version: &'a str,
-    family: Option<&'a [u8]>,
-    ipv4: Option<SocketAddrV4>,
-    ipv6: Option<SocketAddrV6>,
-    pub listing: Listing,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Listing {
-    pub flags: u8,
-    pub weight: u32,
-}
-
 /// How a relay is listed from a period on, if at all.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Change {
     pub period: Period,
     pub listing: Option<Listing>,
-}
-
-impl<'a> Row<'a> {
-    pub fn of(entry: &'a Entry, period: Period) -> Self {
-        let profile = &entry.profile;
-        Self {
-            period,
-            nickname: profile.nickname.as_str(),
-            contact: profile.contact.as_ref().map(Contact::as_str),
-            version: profile.version.as_str(),
-            family: profile.family.as_ref().map(|key| &key.0[..]),
-            ipv4: profile.ipv4,
-            // Anyone can claim a second address.
-            ipv6: (profile.ipv6).filter(|_| profile.ipv4.is_none() || entry.second_confirmed),
-            listing: Listing::of(entry),
-        }
-    }
-
-    pub fn family(&self) -> Option<PublicKey> {
-        self.family?.try_into().ok().map(PublicKey)
-    }
-
-    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
-        let both = [self.ipv4.map(Into::into), self.ipv6.map(Into::into)];
-        both.into_iter().flatten()
-    }
-}
-
-impl Listing {
-    fn of(entry: &Entry) -> Self {
-        let (flags, weight) = (entry.flags.bits(), entry.weight);
-        Self { flags, weight }
-    }
 }
 
 /// What some successive lists of one shelf add.

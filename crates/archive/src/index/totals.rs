@@ -6,8 +6,7 @@ use lanternway_format::{Document, Flags, Period, Role, binary};
 use redb::{ReadableTable as _, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
-use super::View;
-use super::tables::Row;
+use super::{View, row::Row};
 use crate::store::Shelf;
 
 /// By period.

@@ -2,6 +2,7 @@
 
 mod page;
 mod plot;
+mod queries;
 mod routes;
 mod summary;
 mod tables;
@@ -28,7 +29,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::daemon::Shared;
+use crate::follow::Shared;
 use routes::Route;
 
 const ROOM: Room = Room {

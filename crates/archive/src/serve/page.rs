@@ -5,11 +5,12 @@ use lanternway_format::{Flags, Period, Schedule};
 use lanternway_net::wire::{STYLE_PATH, document_path};
 use maud::{DOCTYPE, Markup, html};
 
-use super::plot::plot;
-use super::routes::{RELAYS_PATH, RELAYS_TABLE_PATH, TOTALS_TABLE_PATH, find};
 use super::summary::Summary;
-use crate::daemon::Shared;
-use crate::{Found, MAX_CHANGES, Query, Relay, SUMMARY_PATH};
+use super::{
+    plot::plot,
+    queries::{RELAYS_PATH, RELAYS_TABLE_PATH, TOTALS_TABLE_PATH, find},
+};
+use crate::{Found, MAX_CHANGES, Query, Relay, SUMMARY_PATH, follow::Shared};
 
 const FIELDS: [(&str, &str); 5] = [
     ("nickname", "Nickname"),

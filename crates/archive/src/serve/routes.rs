@@ -8,19 +8,15 @@ use lanternway_server::text_reply;
 use serde::Serialize;
 use serde_json::json;
 
-use super::summary::Summary;
 use super::{page, tables, votes};
-use crate::daemon::Shared;
-use crate::follow::Want;
-use crate::{Found, PERIOD_PREFIX, Query, SUMMARY_PATH, Store};
+use super::{
+    queries::{RELAYS_PATH, RELAYS_TABLE_PATH, Refusal, TOTALS_TABLE_PATH, find},
+    summary::Summary,
+};
+use crate::follow::Shared;
+use crate::{PERIOD_PREFIX, SUMMARY_PATH, Store};
 
-pub const RELAYS_PATH: &str = "/v1/relays";
-pub const TOTALS_TABLE_PATH: &str = "/v1/totals.csv";
-pub const RELAYS_TABLE_PATH: &str = "/v1/relays.csv";
 const VOTES_PREFIX: &str = "/v1/votes/";
-
-/// A status, and its cause for the asker.
-pub type Refusal = (StatusCode, String);
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const LACKED: &str = "this archive doesn't have that";
@@ -133,16 +129,6 @@ impl Route {
                 .unwrap_or_else(|| text_reply(StatusCode::NOT_FOUND, LACKED)),
         }
     }
-}
-
-pub fn find(shared: &Shared, query: Result<Query, String>) -> Result<Found, Refusal> {
-    let query = query.map_err(|cause| (StatusCode::BAD_REQUEST, cause))?;
-    let mut found = (shared.index.find(&query))
-        .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
-    let progress = shared.progress();
-    let mut holes = found.after_holes.iter().copied().map(Want::ParentOf);
-    found.complete &= holes.all(|hole| progress.is_out_of_reach(hole));
-    Ok(found)
 }
 
 fn named(store: &Store, period: Period, digest: Option<Digest>) -> Option<DocumentId> {

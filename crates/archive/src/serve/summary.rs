@@ -7,8 +7,7 @@ use lanternway_format::{DocumentId, Period};
 use lanternway_net::system_time;
 use serde::Serialize;
 
-use crate::daemon::Shared;
-use crate::locked;
+use crate::{follow::Shared, locked};
 
 /// What `/v1/archive` gives. `docs/archive.md` describes the fields.
 #[derive(Serialize)]

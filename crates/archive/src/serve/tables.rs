@@ -3,9 +3,9 @@
 use http::StatusCode;
 use lanternway_format::{Flags, Period, Schedule, Timestamp};
 
-use super::routes::Refusal;
-use crate::index::parameters;
-use crate::{Index, Query, Row, Store};
+use super::queries::Refusal;
+use crate::index::{Row, parameters};
+use crate::{Index, Query, Store};
 
 /// Over eleven years of hourly lists, in about 15 MB.
 const MAX_ROWS: usize = 100_000;

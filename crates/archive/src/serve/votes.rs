@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 
 use http::StatusCode;
-use lanternway_format::{Digest, DocumentId, Fingerprint, Flags, Nickname, Profile, Seat};
+use lanternway_format::{Digest, DocumentId, Fingerprint, Flags, Nickname, Profile, Seat, Trust};
 use lanternway_merge::Opinion;
 use lanternway_protocol::Evidence;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::routes::Refusal;
+use super::queries::Refusal;
 use crate::Store;
-use crate::follow::trust_behind;
 use crate::index::parameters;
 
 /// What the voters say of the network. Nine votes on every relay would be too long for one reply.
@@ -53,8 +52,8 @@ pub fn of(store: &Store, id: DocumentId, query: &str) -> Result<Votes, Refusal> 
             None => None,
         };
         let evidence = Evidence::decode(&store.votes(id)?).ok()?;
-        let trust = trust_behind(
-            store.network(),
+        let trust = Trust::behind(
+            store.network().clone(),
             &store.list_near(id, parent.as_ref())?,
             parent.as_ref(),
         );

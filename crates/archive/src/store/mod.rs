@@ -8,7 +8,6 @@ mod folder;
 mod losses;
 mod parity;
 mod record;
-mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};

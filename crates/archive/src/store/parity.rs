@@ -1,5 +1,7 @@
 //! Parity for groups of files, from which any two of a group can be made again. `docs/formats/archive.md` specifies them.
 
+mod recovery;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
@@ -11,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Store;
 use super::record::{MAX_FILE_BYTES, Record, Shelf};
-use super::recovery::Recovery;
+use recovery::Recovery;
 
 /// So many files are about 30 periods', so votes get their parity before the authorities drop them. See
 /// `journal/bugs/parity-for-the-archive.md`.

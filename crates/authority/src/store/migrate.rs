@@ -12,12 +12,10 @@ use super::{
     file_id::FileId,
     folders,
     marker::Marker,
-    table::{Notes, Table},
+    table::{Table, summed_in},
     witness::{Found, RunId, Runs},
 };
 
-/// Release 0.4's note of the count of commits and the run, when it last wrote a table's summary.
-const SUMMED_IN: &str = "summed-in";
 /// Its note of the file that it made for a table.
 const MADE_AS: &str = "made-as";
 /// It kept the marker's runs in this second file of the key folder.
@@ -84,15 +82,6 @@ pub fn remove_old_files(keys: &Path) {
 /// Whether this is a pledge of release 0.1. It has no checksum, so only decoding it tells it from junk.
 pub fn is_bare_pledge(key: &str, file: &[u8]) -> bool {
     key.starts_with("pledge-") && binary::open::<(Handover, Period)>(file).is_ok()
-}
-
-/// Whether release 0.1 has run on a table of 0.4. It changes the label and the records, and leaves the summary.
-pub fn is_summary_outdated(notes: &Notes, commits: u64, run: Timestamp) -> bool {
-    summed_in(notes).is_some_and(|(summed, summed_in)| summed == commits && summed_in < run)
-}
-
-fn summed_in(notes: &Notes) -> Option<(u64, Timestamp)> {
-    binary::open(notes.get(SUMMED_IN)?).ok()
 }
 
 fn journal_runs(journal: &Table) -> Option<Runs> {

@@ -27,7 +27,7 @@ use tracing::error;
 
 use super::{
     draft_file::DraftFile,
-    folders, migrate,
+    folders,
     tail::{self, Tail},
 };
 
@@ -47,6 +47,9 @@ const CACHE_BYTES: usize = 1 << 20;
 /// The files are written anew once they hold twice the records' bytes and this much more. So that at most doubles what
 /// is written, and a small table is seldom held up by it.
 const SLACK_BYTES: usize = 8 << 20;
+
+/// Release 0.4's note of the count of commits and the run, when it last wrote a table's summary.
+const SUMMED_IN: &str = "summed-in";
 
 /// By name, each single value that a file has beside its records.
 pub type Notes = BTreeMap<String, Vec<u8>>;
@@ -403,7 +406,7 @@ fn read_database(path: &Path) -> Result<Content, redb::Error> {
         let stated: Summary = binary::open(&stated).map_err(|error| damaged(&error))?;
         if summary.checksum == stated.checksum {
             summary.commits = stated.commits;
-        } else if !migrate::is_summary_outdated(&notes, stated.commits, label.run) {
+        } else if !is_summary_outdated(&notes, stated.commits, label.run) {
             return Err(damaged(&"its records' checksum is wrong"));
         }
     }
@@ -431,4 +434,13 @@ fn is_damage(error: &redb::Error) -> bool {
         DatabaseAlreadyOpen | PreviousIo | ValueTooLarge(_) => false,
         _ => true,
     }
+}
+
+/// Whether release 0.1 has run on a table of 0.4. It changes the label and the records, and leaves the summary.
+pub fn is_summary_outdated(notes: &Notes, commits: u64, run: Timestamp) -> bool {
+    summed_in(notes).is_some_and(|(summed, summed_in)| summed == commits && summed_in < run)
+}
+
+pub(super) fn summed_in(notes: &Notes) -> Option<(u64, Timestamp)> {
+    binary::open(notes.get(SUMMED_IN)?).ok()
 }

@@ -26,7 +26,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Config, public::binary_reply, state::State};
+use crate::{Config, replies::binary_reply, state::State};
 pub use folder::Folder as LogFolder;
 use heads::SignedHeads;
 use keeper::{Keeper, Sources};

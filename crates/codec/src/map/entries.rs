@@ -21,7 +21,7 @@ use crate::{
 
 /// What a newcomer counts towards a decoder's limit, besides any new policy and its extension. A new client so
 /// takes a map of 50,000 relays on one server's word, which saves it a round trip. The signed length bounds a liar.
-const ENTRY_BYTES: usize = crate::ENTRY_BYTES / 3;
+const ENTRY_BYTES: usize = crate::limits::ENTRY_BYTES / 3;
 /// How many of the base's entries the models learn from, besides one for each newcomer.
 const REHEARSED: usize = 64;
 /// Beyond this the time that it takes buys next to nothing.

@@ -8,11 +8,12 @@ use lanternway_format::{
 };
 
 use crate::{
-    DecodeError, MAX_REBUILT_BYTES, Summary,
+    DecodeError, Summary,
     adaptive::Number,
     coder::{Coder, Decoder, Encoder},
-    frame::{self, Frame},
+    frame::{self, Frame, named_base},
     header,
+    limits::MAX_REBUILT_BYTES,
 };
 
 /// The delta from `base`, which is a map and its document's digest, to `target`. Without a base it is a snapshot.
@@ -103,7 +104,7 @@ impl<'a> Start<'a> {
             return Err(DecodeError::TrailingBytes);
         }
         let body = base.map(|base| &**base.unverified_body());
-        let base = crate::named_base(body, frame.summary.base)?.and(base);
+        let base = named_base(body, frame.summary.base)?.and(base);
         let blank = Body::default().map_header();
         let old = base.map(|base| match base.form() {
             Form::List => base.unverified_body().map_header(),

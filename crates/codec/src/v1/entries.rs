@@ -8,9 +8,10 @@ use lanternway_format::{
 };
 
 use crate::{
-    DecodeError, ENTRY_BYTES,
+    DecodeError,
     adaptive::{Bit, Number},
     coder::Coder,
+    limits::ENTRY_BYTES,
     model::{Fields, Likeness, flags, nickname, shared::Shared},
     newcomers::place,
 };

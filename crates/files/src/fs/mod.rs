@@ -2,6 +2,8 @@
 //!
 //! The methods of [`Path`] that look at a file always ask the standard one, so such code doesn't call them.
 
+#[cfg(not(target_family = "wasm"))]
+mod folders;
 #[cfg(target_family = "wasm")]
 mod hosted;
 #[cfg(unix)]
@@ -13,6 +15,8 @@ mod windows;
 pub use std::fs::{DirEntry, File, Metadata, metadata, read_dir, symlink_metadata};
 use std::path::Path;
 
+#[cfg(not(target_family = "wasm"))]
+pub(crate) use folders::create_folder;
 #[cfg(target_family = "wasm")]
 pub use hosted::*;
 #[cfg(unix)]
@@ -23,7 +27,7 @@ pub use windows::*;
 /// As [`std::fs::create_dir_all`], and durable.
 #[cfg(not(target_family = "wasm"))]
 pub fn create_dir_all(path: impl AsRef<Path>) -> std::io::Result<()> {
-    crate::create_dir(path.as_ref())
+    create_folder(path.as_ref(), 0o777)
 }
 
 /// As [`Path::exists`].

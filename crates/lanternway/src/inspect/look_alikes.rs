@@ -14,7 +14,7 @@ use super::{
     source,
     table::{joined, or_dash, printable, table},
 };
-use crate::{operator::check_absent, output::Output};
+use crate::{new_files::check_absent, output::Output};
 
 #[derive(Args)]
 pub struct Options {

@@ -34,12 +34,8 @@ impl Audited {
             parent.is_some() == body.parent.is_some(),
             "the parent of period {period} is not to be had"
         );
-        let trust = Merged::trust_for(
-            Trust::new(source.network.clone()),
-            &document,
-            parent.as_ref(),
-        )
-        .map_err(NoPass::failed)?;
+        let trust = Trust::behind(source.network.clone(), &document, parent.as_ref())
+            .map_err(NoPass::failed)?;
 
         Ok(Self {
             document,

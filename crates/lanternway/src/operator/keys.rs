@@ -18,11 +18,13 @@ use serde_json::json;
 use tracing::warn;
 
 use super::{
-    check_absent,
     handover::Current,
     identity::{self, Identity, Passphrase},
 };
-use crate::output::{Output, remark};
+use crate::{
+    new_files::check_absent,
+    output::{Output, remark},
+};
 
 pub const EXAMPLE: &str = "Example:
   lanternway keys init --name alpha --url http://alpha.example.org:9030 \\

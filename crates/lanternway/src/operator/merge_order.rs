@@ -15,10 +15,12 @@ use lanternway_merge::{Merges, plan_after};
 use lanternway_net::system_time;
 use serde_json::json;
 
-use super::check_absent;
 use super::handover::Current;
 use super::{consent::Consent, identity::Identity};
-use crate::output::{Output, remark};
+use crate::{
+    new_files::check_absent,
+    output::{Output, remark},
+};
 
 /// Long enough for the operators to reach their offline keys.
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);

@@ -9,10 +9,7 @@ mod network;
 mod orders;
 mod relay_keys;
 
-use std::path::Path;
-
 use clap::Subcommand;
-use lanternway_files::config::FileError;
 
 use crate::output::Output;
 
@@ -50,16 +47,5 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         Command::MergeOrder(command) => merge_order::run(command, output),
         Command::Found(options) => orders::found(&options, output),
         Command::GoOn(options) => orders::go_on(&options, output),
-    }
-}
-
-/// Refuses to let an output take the place of a file, which might be a key.
-pub fn check_absent(path: &Path) -> Result<(), FileError> {
-    match path.symlink_metadata() {
-        Ok(_) => Err(FileError::new(
-            path,
-            "exists already, and is not overwritten",
-        )),
-        Err(_) => Ok(()),
     }
 }

@@ -14,9 +14,8 @@ use lanternway_format::{
 use lanternway_net::{Endpoint, system_time};
 use serde_json::json;
 
-use super::check_absent;
-use crate::output::Output;
 use crate::values;
+use crate::{new_files::check_absent, output::Output};
 
 pub const EXAMPLE: &str = "Example:
   lanternway network assemble --name lanternway --genesis 2030-01-01T00:00:00Z \\

@@ -15,38 +15,15 @@ use curve25519_dalek::{
     RistrettoPoint as Point, Scalar, constants::RISTRETTO_BASEPOINT_POINT, traits::IsIdentity as _,
 };
 use lanternway_format::{
-    Body, Committee, Digest, Hash256, Network, Period, PublicKey, Random, Seat, SecretKey,
-    UnverifiedDocument,
+    Body, Digest, Hash256, Network, Period, PublicKey, Random, Seat, SecretKey, UnverifiedDocument,
 };
-use serde::{Deserialize, Serialize};
 
-use crate::Ballot;
-pub use proof::Elements;
+use crate::{Ballot, Contribution, Elements};
 use proof::Relation;
 
 const KEY: &str = "random-key";
 const OPENING: &str = "random-opening";
 const SHARE: &str = "random-share";
-
-/// A vote's part in the random value. The default abstains.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Contribution {
-    /// The voter's key and a proof, unless the parent lists that key.
-    pub key: Elements,
-    /// Its share of the parent's pot, and a proof.
-    pub opening: Elements,
-    /// A locked share for each key in the parent, and a proof.
-    pub dealing: Elements,
-}
-
-impl Contribution {
-    /// Whether it is no longer than in the largest committee. Every merged vote is stored as evidence.
-    pub(crate) fn fits(&self) -> bool {
-        self.key.0.len() <= 3
-            && self.opening.0.len() <= 3
-            && self.dealing.0.len() <= 2 * Committee::MAX_MEMBERS
-    }
-}
 
 /// One round's drawing, on one parent.
 pub struct Draw {

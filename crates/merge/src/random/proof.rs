@@ -3,19 +3,12 @@
 //! It is Schnorr's, made without interaction: the prover knows a polynomial `p`, and each of some points is `p(x)`
 //! times its base. A key and an opening have a polynomial of degree 0.
 
-use std::{fmt, str::FromStr};
-
 use curve25519_dalek::{
     RistrettoPoint as Point, Scalar, ristretto::CompressedRistretto,
     traits::VartimeMultiscalarMul as _,
 };
-use lanternway_format::{FieldError, PublicKey};
-use serde::{Deserialize, Serialize};
+use lanternway_format::PublicKey;
 use sha2::{Digest as _, Sha512};
-
-/// Points and scalars as they travel, unchecked. Each is spelled as a key is.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Elements(pub Vec<PublicKey>);
 
 /// That `point` is `p(x)` times `base`.
 pub(super) struct Relation {
@@ -60,7 +53,7 @@ pub(super) fn holds(
 }
 
 /// So many scalars, which nobody can guess without all of these pieces.
-pub(super) fn derive(pieces: &[&[u8]], count: usize) -> Vec<Scalar> {
+pub(crate) fn derive(pieces: &[&[u8]], count: usize) -> Vec<Scalar> {
     let start = pieces.concat();
     (0..count)
         .map(|index| hash(&start, &[index as u8]))
@@ -113,21 +106,4 @@ fn hash(start: &[u8], end: &[u8]) -> Scalar {
             .finalize()
             .into(),
     )
-}
-
-impl fmt::Display for Elements {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&Vec::from_iter(self.0.iter().map(PublicKey::to_string)).join(" "))
-    }
-}
-
-impl FromStr for Elements {
-    type Err = FieldError;
-
-    fn from_str(text: &str) -> Result<Self, FieldError> {
-        text.split(' ')
-            .map(str::parse)
-            .collect::<Result<_, _>>()
-            .map(Self)
-    }
 }

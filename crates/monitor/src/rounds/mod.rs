@@ -9,8 +9,11 @@ use std::collections::BTreeMap;
 use lanternway_format::{Committee, Epoch, Period, PublicKey, Schedule, Seat, Timestamp, Trust};
 use lanternway_protocol::{Event, Step, Timing, Waiting};
 
-use super::{Lapse, Outcome, Part, Round, Span, reports};
-use crate::record::{PeriodRecord, Record};
+use super::{Lapse, Outcome, Part, Round, Span};
+use crate::{
+    lifetimes,
+    record::{PeriodRecord, Record},
+};
 
 /// The steps that need a quorum, in order.
 const QUORUM_STEPS: [Step; 4] = [Step::Vote, Step::Prepare, Step::Commit, Step::Sign];
@@ -143,7 +146,7 @@ impl<'a> Timeline<'a> {
         let end = self.schedule.cut(self.period.next());
         let is_witness = |peer: &PublicKey| {
             let (heard, report) = (self.seen.heard.get(peer), record.reports.get(peer));
-            heard.is_some_and(|at| end.since(*at) < reports::lifetime(self.schedule))
+            heard.is_some_and(|at| end.since(*at) < lifetimes::lifetime(self.schedule))
                 && report.is_none_or(|(_, report)| report.newest < self.period)
         };
         let members = self.committee.holders().map(|it| &it.identity);

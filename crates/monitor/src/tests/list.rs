@@ -4,7 +4,7 @@ use lanternway_format::{Body, Role, Standing};
 use lanternway_server::Archive;
 
 use super::*;
-use crate::Level;
+use crate::{Level, vigil::recall};
 
 const HOUR: Duration = Duration::from_secs(3600);
 pub(super) const GOOD: Flags = Flags::all().difference(Flags::BAD_EXIT);
@@ -187,6 +187,6 @@ fn a_restart_hides_no_fall() {
     scene.state.record().censuses.clear();
     let fall = "usable relays fell to 60, from a usual 100".to_owned();
     assert!(!scene.warnings().contains(&fall));
-    crate::census::recall(&scene.state, &archive);
+    recall(&scene.state, &archive);
     assert!(scene.warnings().contains(&fall));
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::parity::Code;
+use super::Code;
 
 /// The library codes each block of so many bytes by itself, and keeps the result the same from version to version.
 const BLOCK_BYTES: usize = 64;

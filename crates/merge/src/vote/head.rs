@@ -17,6 +17,9 @@ use serde::{
 
 use crate::{Contribution, MergeOffer, Settings, VoteError};
 
+/// It comes before that part, so that no padding with zeros reads as a vote against all fallbacks.
+const FALLBACKS_MARK: u8 = 7;
+
 /// The part that every vote has. The void periods follow it, then the [`Tail`], and then any fallbacks.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Head {
@@ -43,9 +46,6 @@ pub(crate) struct Tail {
 
 /// The part that merge version 7 has added. An empty list is no abstention, so it is written.
 pub(crate) type FallbackNames = Option<Names<(FallbackUrl, FallbackKeys)>>;
-
-/// It comes before that part, so that no padding with zeros reads as a vote against all fallbacks.
-const FALLBACKS_MARK: u8 = 7;
 
 pub(crate) fn write(
     head: &Head,
