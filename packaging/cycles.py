@@ -20,7 +20,7 @@ TEST = re.compile(r"^#\[(?:test|cfg\(test\))\]\n[^;{]*(?:;|\{[^\n]*;$|\{.*?^\})"
 INLINE_MODULE = re.compile(r"^(?:pub\S* )?mod \w+ \{.*?^\}", re.MULTILINE | re.DOTALL)
 USE = re.compile(r"^ *(pub\S* )?use ([^;]+);", re.MULTILINE)
 ITEM = re.compile(r"^(?:\S+ )*?(?:const|enum|fn|static|struct|trait|type) (?!fn )(\w+)", re.MULTILINE)
-DECLARATION = re.compile(r"^(?:pub\S* )?mod \w+;", re.MULTILINE)
+DECLARATION = re.compile(r"^(?:pub\S* )?mod (\w+);", re.MULTILINE)
 
 
 def leaves(tree: str) -> Iterator[tuple[str, Name]]:
@@ -49,14 +49,19 @@ class Crate:
     """The code of each module, without comments and tests."""
 
     def __init__(self, folder: Path) -> None:
-        self.code: dict[Name, str] = defaultdict(str)
-        for file in sorted((folder / "src").rglob("*.rs")):
+        self.code: dict[Name, str] = {}
+        # A program's `main.rs` gives way to `lib.rs`, since it can only import from that.
+        for file in sorted((folder / "src").rglob("*.rs"), reverse=True):
             parts = file.relative_to(folder / "src").with_suffix("").parts
             if not any(part.endswith("tests") for part in parts):
                 code = TEST.sub("", re.sub(r"(?<!:)//.*", "", file.read_text()))
                 code = INLINE_MODULE.sub(lambda it: re.sub("(?<!:)super::", "self::", it[0]), code)
                 is_root = parts[-1] == "mod" or parts in (("lib",), ("main",))
-                self.code[parts[:-1] if is_root else parts] += DECLARATION.sub("", code)
+                module = parts[:-1] if is_root else parts
+                self.code[module] = DECLARATION.sub("", code)
+                # Its file may lie elsewhere.
+                for child in DECLARATION.findall(code):
+                    self.code.setdefault((*module, child), "")
         self.defined = {module: set(ITEM.findall(code)) for module, code in self.code.items()}
         self.bound = {
             module: [(*leaf, bool(pub)) for pub, tree in USE.findall(code) for leaf in leaves(tree)]

@@ -319,7 +319,7 @@ async fn peers_hear_of_a_failed_write_though_the_protocol_waits_behind_it() {
         ..well.clone()
     };
     let (links, heard) = std::sync::mpsc::channel();
-    let telling = telling::keep_telling(
+    let telling = crate::telling::keep_telling(
         &scene.state,
         own,
         |_, _| {},
