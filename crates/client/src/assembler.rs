@@ -12,9 +12,8 @@ use lanternway_net::time::Instant;
 use lanternway_net::wire::MAX_PROMISE;
 use serde::Serialize;
 
-use crate::Client;
 use crate::holding::OnlyMap;
-use crate::mirrors::Lease;
+use crate::{Client, lease::Lease};
 use lanternway_download::{Outsized, Receiver, Rejection};
 
 /// A document that a cache already has in use is waited for, if it is valid as soon as this.

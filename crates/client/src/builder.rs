@@ -6,14 +6,16 @@ use std::sync::Arc;
 use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Network, Timestamp, Trust};
 
-use crate::derived::Derivations;
-use crate::errand::{Carrier, Errands, Routed};
 use crate::holding::Holding;
 use crate::opening::Found;
 use crate::pins::Pins;
-use crate::store::Store;
 use crate::time::Clock;
 use crate::{Client, Mirror, Progress, Reach, Roots, Router, Source};
+use crate::{
+    client::{Carrier, Routed, Settings},
+    derived::Derivations,
+    save_queue::Spawn,
+};
 use lanternway_download::Policy;
 use lanternway_net::{Direct, Endpoint, Transport, system_time};
 
@@ -25,32 +27,6 @@ pub struct Builder {
     holding: Option<LeanDocument>,
     reach: Reach,
 }
-
-pub(crate) struct Settings {
-    pub network: Arc<Network>,
-    pub transport: Arc<dyn Transport>,
-    pub errands: Arc<Errands>,
-    pub policy: Policy,
-    pub clock: Clock,
-    pub checks_clock: bool,
-    pub is_relay: bool,
-    pub holding: Holding,
-    pub derived: Derivations,
-    pub pins: Pins,
-    pub store: Option<Store>,
-    /// The servers to ask, if not the usual ones. The network file's mirrors are then left out too.
-    pub only: Option<Vec<Endpoint>>,
-    /// Those that the program named at first.
-    pub mirrors: Vec<Mirror>,
-    /// Those among them that [`Client::set_mirrors`] leaves in place.
-    pub lasting_mirrors: Vec<Mirror>,
-    pub roots: Roots,
-    pub first: Option<Endpoint>,
-    pub on_progress: Box<dyn Fn(Progress) + Send + Sync>,
-    pub spawn: Spawn,
-}
-
-pub(crate) type Spawn = fn(Box<dyn FnOnce() + Send>) -> std::io::Result<()>;
 
 impl Builder {
     pub(crate) fn new(network: Arc<Network>) -> Self {
@@ -239,5 +215,12 @@ impl Builder {
         let client = Client::new(self.settings, trust, found, self.holding, self.reach);
         client.errands().serve(&client);
         Ok(client)
+    }
+}
+
+impl Client {
+    /// Starts to set up a client of this network.
+    pub fn builder(network: impl Into<Arc<Network>>) -> Builder {
+        Builder::new(network.into())
     }
 }

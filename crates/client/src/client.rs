@@ -1,23 +1,31 @@
 //! The client: what it holds, and which of that is in use.
 
+mod errand;
+mod settings;
+mod turns;
+
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Network, Period, Schedule, Timestamp, Trust};
 use tokio::sync::{Notify, watch};
 
-use crate::builder::{Builder, Settings};
 use crate::lists::Lists;
 use crate::memory::{Base, Memory};
-use crate::mirrors::Mirrors;
 use crate::opening::Found;
 use crate::path_guards::PathGuards;
-use crate::saving::{Saved, extent_of};
-use crate::split::Splits;
 use crate::time::Doubts;
-use crate::waiting::Queue;
 use crate::{Directory, Reach, Unusable};
+use crate::{
+    kept_splits::Splits,
+    known_mirrors::Mirrors,
+    save_queue::Queue,
+    saved::{Saved, extent_of},
+};
+pub(crate) use errand::{Carrier, Routed};
+pub use errand::{Errand, ErrandError, ErrandGuard, Router};
 use lanternway_download::{Caches, Prefix};
+pub(crate) use settings::Settings;
 
 /// Fetches, verifies and holds the list. Clones share one state.
 #[derive(Clone)]
@@ -72,11 +80,6 @@ pub(crate) struct Held {
 }
 
 impl Client {
-    /// Starts to set up a client of this network.
-    pub fn builder(network: impl Into<Arc<Network>>) -> Builder {
-        Builder::new(network.into())
-    }
-
     pub(crate) fn new(
         mut settings: Settings,
         mut trust: Trust,

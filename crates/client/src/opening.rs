@@ -7,13 +7,14 @@ use lanternway_download::Prefix;
 use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Timestamp, Trust};
 
-use crate::builder::Spawn;
 use crate::lists::Lists;
 use crate::memory::{Base, Memory};
-use crate::mirrors::Bucket;
-use crate::split::Splits;
 use crate::store::Store;
-use crate::waiting::{LIMIT, stall_of, waits_to_the_limit};
+use crate::{
+    kept_splits::Splits,
+    known_mirrors::Bucket,
+    save_queue::{LIMIT, Spawn, stall_of, waits_to_the_limit},
+};
 
 /// What a client starts from.
 #[derive(Default)]

@@ -2,59 +2,22 @@
 
 use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
-use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
 use lanternway_format::{
-    AgeError, Capabilities, Entries, EntryView, Fingerprint, Flags, LeanEntry, Position,
-    PositionWeights, Role,
+    AgeError, Capabilities, Entries, Fingerprint, Flags, LeanEntry, Position, PositionWeights, Role,
 };
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
 
 use crate::lottery::Lottery;
-use crate::path_guards::FIRST_GUARDS;
 use crate::wishes::Systems;
+use crate::{ChoiceError, Hop, path_guards::FIRST_GUARDS};
 use crate::{Directory, Family, Wishes};
 
 /// With so many, relays that have a hundredth of the weight are missed less than once in a hundred times.
 const MAX_DRAWS: usize = 512;
-
-/// A place in a path that a relay is wanted for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Hop {
-    /// The first hop.
-    Guard,
-    /// The second hop.
-    Middle,
-    /// The last hop.
-    Exit {
-        /// The destination port, which the relay's policy must allow.
-        port: u16,
-    },
-}
-
-impl Hop {
-    pub(crate) fn position(self) -> Position {
-        match self {
-            Self::Guard => Position::Guard,
-            Self::Middle => Position::Middle,
-            Self::Exit { .. } => Position::Exit,
-        }
-    }
-
-    #[inline]
-    pub(crate) fn weight_of(self, relay: EntryView<'_>, shares: &PositionWeights) -> u64 {
-        let share = match self {
-            Self::Guard => shares.share(relay.flags, Position::Guard),
-            Self::Middle => shares.share(relay.flags, Position::Middle),
-            // The flag speaks only of the web's ports. For this port, the relay is an exit.
-            Self::Exit { .. } => shares.share(relay.flags | Flags::EXIT, Position::Exit),
-        };
-        u64::from(relay.weight) * u64::from(share)
-    }
-}
 
 /// Three relays of different families and subnets, each of which can connect to the next.
 #[derive(Clone, Copy, Debug)]
@@ -145,42 +108,6 @@ impl<'a> Route<'a> {
     fn accepts(&self, relay: &LeanEntry) -> bool {
         relay.flags.contains(self.needed) && self.of_all.is_none_or(|it| relay.has_capabilities(it))
     }
-}
-
-/// Why no relay was chosen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ChoiceError {
-    /// The list may not be used.
-    #[error(transparent)]
-    Age(#[from] AgeError),
-    /// No usable relay fits the hop, apart from the families and subnets already in the path.
-    #[error("no running, valid relay that fits the rest of the path can be {0}")]
-    NoRelay(Hop),
-    /// None of the client's 16 guards may be used. Others are not tried, or whoever can cut a client
-    /// off from its guards could lead it to their own.
-    #[error(
-        "none of this client's guards is running, within its reach and fit for this path, or all were passed over"
-    )]
-    NoGuard,
-    /// A wish names a relay by an id that this list can't have.
-    #[error(
-        "a relay is excluded by an id of another kind than this list has, since a map has only stand-ins; exclude it by its address"
-    )]
-    OtherIds,
-    /// A wish goes by countries, and the [`Geography`](crate::Geography) has none.
-    #[error("no relay's country is known; give an MMDB file of countries")]
-    NoCountries,
-    /// The same for autonomous systems.
-    #[error("no relay's autonomous system is known; give an MMDB file of those")]
-    NoSystems,
-    /// The network hasn't moved to merge version 5 yet.
-    #[error("the list has no random value, since the network hasn't moved to merge version 5")]
-    NoRandomValue,
-    /// The list's random value [wasn't drawn](Directory::is_random_drawn).
-    #[error(
-        "the authorities didn't draw this list's random value, so a lying one may have steered it; wait for a later list"
-    )]
-    UndrawnValue,
 }
 
 impl Directory {
@@ -400,9 +327,9 @@ impl Directory {
         fits: impl Fn(&LeanEntry) -> bool,
         rng: &mut impl RngExt,
     ) -> Option<usize> {
-        let list = self.choices();
-        let lottery = self.derived.lottery.get_or_init(|| Lottery::new(self));
-        let mut draws = (0..MAX_DRAWS.min(candidates)).map_while(|_| lottery.draw(self, hop, rng));
+        let (list, shares) = (self.choices(), self.document.body().position_weights);
+        let lottery = (self.derived.lottery).get_or_init(|| Lottery::new(list, shares));
+        let mut draws = (0..MAX_DRAWS.min(candidates)).map_while(|_| lottery.draw(list, hop, rng));
         draws.find(|index| fits(&list.read(*index)))
     }
 
@@ -493,15 +420,5 @@ fn share_subnet(a: SocketAddr, b: SocketAddr) -> bool {
         (IpAddr::V4(a), IpAddr::V4(b)) => a.octets()[..2] == b.octets()[..2],
         (IpAddr::V6(a), IpAddr::V6(b)) => a.octets()[..4] == b.octets()[..4],
         _ => false,
-    }
-}
-
-impl fmt::Display for Hop {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Guard => f.write_str("a guard"),
-            Self::Middle => f.write_str("a middle relay"),
-            Self::Exit { port } => write!(f, "an exit to port {port}"),
-        }
     }
 }

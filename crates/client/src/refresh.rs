@@ -8,13 +8,16 @@ use lanternway_format::{AgeError, AnyDocument, DocumentId, Form, Period, STALE_P
 use lanternway_net::seal::Hint;
 use lanternway_net::time::{Instant, sleep};
 
-use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
-use crate::client::Held;
-use crate::mirrors::Lease;
 use crate::path_guards::FIRST_GUARDS;
-use crate::saving::extent_of;
 use crate::time::Moment;
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
+use crate::{Progress, client::Held};
+use crate::{
+    assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via},
+    lease::Lease,
+    progress::joined,
+    saved::extent_of,
+};
 use lanternway_download::machine::Download;
 use lanternway_download::pace::{Miss, Try};
 use lanternway_download::{
@@ -36,15 +39,6 @@ pub struct Refresh {
     pub report: Report,
     /// Why the state folder couldn't be written, or not in time. The list and the guards are then held in memory only.
     pub unsaved: Option<FileError>,
-}
-
-/// How far a long download has come. It starts again if a server's bytes prove false.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Progress {
-    /// The bytes that have come.
-    pub received_bytes: u64,
-    /// How many there are in all, once a server has said.
-    pub total_bytes: Option<u64>,
 }
 
 impl Client {
@@ -358,20 +352,5 @@ impl Client {
             saved = self.save().await;
         }
         (self.directory(), saved.err())
-    }
-}
-
-/// The account of two downloads in a row.
-pub(crate) fn joined(first: Report, second: Report) -> Report {
-    let source = second.source.or(first.source);
-    Report {
-        source,
-        other_base: second.other_base.or(first.other_base),
-        way: second.way.or(first.way),
-        requests: first.requests + second.requests,
-        hedges: first.hedges + second.hedges,
-        wire_bytes: first.wire_bytes + second.wire_bytes,
-        faults: first.faults.into_iter().chain(second.faults).collect(),
-        ..second
     }
 }

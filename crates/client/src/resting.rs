@@ -7,8 +7,7 @@ use std::time::Duration;
 use lanternway_files::config::FileError;
 use lanternway_net::time::{Instant, timeout};
 
-use crate::waiting::stall_of;
-use crate::{Client, Refresh, RefreshError};
+use crate::{Client, Refresh, RefreshError, save_queue::stall_of};
 
 /// What is kept back for storing, unless that is over a quarter of the time. A sound disk needs a small part of it.
 const STORING_TIME: Duration = Duration::from_secs(2);

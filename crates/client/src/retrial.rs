@@ -8,9 +8,11 @@ use lanternway_download::{self as download, Caches, Guards, Job, Offence, Report
 use lanternway_net::Endpoint;
 use lanternway_net::time::{Instant, sleep};
 
-use crate::Client;
 use crate::annex::next_to_end;
-use crate::time::{LAST_PERIOD, Nothing};
+use crate::{
+    Client,
+    doubts::{LAST_PERIOD, Nothing},
+};
 
 /// The witness must answer this often, a patience apart. That gives the guards five of its round trips, and time to
 /// repeat a lost handshake.

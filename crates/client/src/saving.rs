@@ -7,38 +7,22 @@
 //! The folder is never taken to be as it was left. Another client may share it, and a system that is
 //! short of room may empty it.
 
-use lanternway_download::Prefix;
 use lanternway_files::Lock;
 use lanternway_files::config::FileError;
-use lanternway_format::{Digest, Form, LeanDocument, Period, Trust};
+use lanternway_format::{Form, LeanDocument, Period, Trust};
 
-use crate::Client;
 use crate::lists::Lists;
 use crate::memory::{Base, Memory, is_stored_alike};
-use crate::mirrors::Bucket;
 use crate::store::{Store, Unsaved};
-use crate::waiting::Draw;
+use crate::{
+    Client,
+    save_queue::Draw,
+    saved::{Saved, extent_of},
+};
 
 /// How often a save is tried while other clients overtake it. The list must not wait for ever.
 /// Without a lock, two clients can each spoil the other's try, so three are at times too few.
 const MAX_TRIES: u32 = 16;
-
-/// What this client knows of the folder.
-#[derive(Default)]
-pub(crate) struct Saved {
-    /// As it was last read or written. What differs now is another client's doing.
-    pub memory: Memory,
-    /// The documents that were verified or written. Any other file may be damaged.
-    pub periods: Vec<Period>,
-    /// The [extent](extent_of) of the unfinished download.
-    pub prefix: Option<(Digest, usize)>,
-    pub bucket: Option<Bucket>,
-}
-
-/// What tells the start of one download from any other.
-pub(crate) fn extent_of(prefix: Option<&Prefix>) -> Option<(Digest, usize)> {
-    prefix.map(|it| (it.outline, it.bytes.len()))
-}
 
 impl Client {
     /// Stores what is held, on this thread, and then brings it into use.

@@ -9,7 +9,7 @@
 //! going on, and waits for up to [`LIMIT`].
 
 use std::path::Path;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
 use lanternway_download::Guards;
@@ -18,65 +18,14 @@ use lanternway_net::time::{Instant, timeout};
 
 pub(crate) use self::spawn::new_thread;
 use self::spawn::on_runtime;
-use crate::Client;
-
-/// A little longer than another client can keep the folder's lock.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
-
-/// The longest that any call waits for the folder. It is well above two waits for the lock and one for a slow save.
-pub(crate) const LIMIT: Duration = Duration::from_secs(20);
-
-/// [`LIMIT`] in parts, so that a pause of the whole program uses up only one, and isn't blamed on the disk.
-pub(crate) fn waits_to_the_limit() -> impl Iterator<Item = Duration> {
-    (0..LIMIT.as_secs() / PATIENCE.as_secs()).map(|_| PATIENCE)
-}
+use crate::{
+    Client,
+    save_queue::{LIMIT, PATIENCE, Queue, Ticket, stall_of, waits_to_the_limit},
+};
 
 /// For the switch to a list that is stored already, which takes neither the lock nor a sync. All clients should
 /// switch at once, and a switch that isn't stored is undone only by a kill together with a clock that is set back.
 pub(crate) const SWITCH_PATIENCE: Duration = Duration::from_millis(500);
-
-/// Adds to the directory guards, while no other client can.
-pub(crate) type Draw = Box<dyn Fn(&mut Guards) + Send>;
-
-/// The saves that have been asked for.
-#[derive(Default)]
-pub(crate) struct Queue {
-    /// The one that hasn't begun.
-    next: Option<Arc<Ticket>>,
-    unfinished: usize,
-    /// When the turn of the oldest of them came.
-    busy_since: Option<Instant>,
-    /// That of the last one to end.
-    failure: Option<FileError>,
-    pub draws: Vec<Draw>,
-    /// Whether nobody is to wait for them.
-    pub is_stalled: bool,
-    /// A save in whose course this changes has older lists than those that are shown.
-    pub times_gone_on: u64,
-}
-
-/// The result of one save.
-#[derive(Default)]
-struct Ticket {
-    result: Mutex<Option<Result<(), FileError>>>,
-    ended: Condvar,
-}
-
-impl Ticket {
-    fn result(&self) -> MutexGuard<'_, Option<Result<(), FileError>>> {
-        self.result.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// Blocks, and returns whether the save has ended.
-    fn wait(&self, limit: Duration) -> bool {
-        // Nothing can block there. Instead the host holds each answer back until the saves have ended.
-        if cfg!(target_family = "wasm") {
-            return true;
-        }
-        let waited = (self.ended).wait_timeout_while(self.result(), limit, |it| it.is_none());
-        waited.unwrap_or_else(PoisonError::into_inner).0.is_some()
-    }
-}
 
 impl Client {
     /// Why something is held in memory only: the last save has failed, or one has taken over four seconds.
@@ -224,11 +173,6 @@ impl Client {
 fn on_thread(job: Arc<Job>) -> bool {
     let spawn = job.client.0.settings.spawn;
     spawn(Box::new(move || job.run())).is_ok()
-}
-
-pub(crate) fn stall_of(folder: &Path, waited: Duration) -> FileError {
-    let cause = format!("its disk has taken over {} s", waited.as_secs_f32());
-    FileError::new(folder, cause)
 }
 
 #[cfg(not(target_family = "wasm"))]

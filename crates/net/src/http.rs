@@ -11,8 +11,8 @@ mod pipeline;
 #[cfg(not(target_family = "wasm"))]
 mod turns;
 
-use std::io;
 use std::time::Duration;
+use std::{io, pin::Pin};
 
 use bytes::{Bytes, BytesMut};
 pub use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, header};
@@ -148,3 +148,5 @@ impl Body {
         Ok(whole.freeze())
     }
 }
+
+pub(crate) type Reply = Pin<Box<dyn Future<Output = Result<Response<Body>, HttpError>> + Send>>;

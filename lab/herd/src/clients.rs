@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Speed;
 use crate::draw::Draw;
-use crate::visit::Visit;
 
 /// The most clients in one period: one loopback address each.
 pub(crate) const MAX_CLIENTS: u64 = 1 << 23;
@@ -322,10 +321,6 @@ impl Clients {
             faults,
             self.shared_addresses,
         )
-    }
-
-    pub(crate) fn fetches_ahead(&self, visit: &Visit) -> bool {
-        self.fetch_ahead && visit.behind == Some(1)
     }
 
     /// How many addresses are shared.

@@ -1,12 +1,11 @@
 //! A mirror: the product's files for an archive's lists, served as a stock web server would.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
+use std::{collections::HashMap, net::SocketAddrV4};
 
 use bytes::Bytes;
 use http_body_util::Full;
@@ -22,8 +21,6 @@ use tokio::sync::watch;
 
 use crate::bad_cache::Front;
 
-/// A run with a mirror has a network to itself, so this is always free.
-pub const ADDRESS: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(127, 0, 0, 3), 8080);
 const PREFIX: &str = "/lists/";
 
 type Files = HashMap<String, Bytes>;
@@ -33,6 +30,9 @@ pub(crate) fn url() -> lanternway_client::Mirror {
         .parse()
         .expect("a mirror's URL")
 }
+
+/// Where it is reached.
+pub const ADDRESS: SocketAddrV4 = crate::link::MIRROR_ADDRESS;
 
 /// Serves at [`ADDRESS`] on the kernel's sockets.
 pub async fn listen(archive: Archive) -> io::Result<Infallible> {

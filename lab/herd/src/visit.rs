@@ -180,6 +180,12 @@ where
     Ok(lateness)
 }
 
+impl Clients {
+    pub(crate) fn fetches_ahead(&self, visit: &Visit) -> bool {
+        self.fetch_ahead && visit.behind == Some(1)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
     BatchHeader, Digest, Endorsement, Handover, Period, Purpose, Seat, SignedDescriptor, Statement,
-    UnverifiedDocument,
+    UnverifiedDocument, binary,
 };
-use lanternway_merge::Vote;
+use lanternway_merge::{Vote, VoteParts};
 use lanternway_protocol::{
     Certified, Claim, Evidence, Message, Quorum, Signed, Topic, View,
     message::{Batch, Item, NewView, Proposal, Request, SignedVote, Told, ViewChange},
@@ -148,7 +148,7 @@ impl Cabal {
         vote.newcomers.dedup_by_key(|newcomer| newcomer.upload);
         let mut content = vote.encode(entries);
         if lie == Lie::BulkyVote {
-            content = crate::lies::padded(&content, entries.len())?;
+            content = padded(&content, entries.len())?;
         }
         let forged = self.sign_vote(SignedVote {
             content: content.into(),
@@ -408,4 +408,19 @@ impl Proposals {
         }
         letter
     }
+}
+
+/// The same vote, with each column as long as it may be. A decoder passes over the padding.
+fn padded(content: &[u8], entries: usize) -> Option<Vec<u8>> {
+    const SKIPPABLE_FRAME: u32 = 0x184D_2A50;
+    let mut parts: VoteParts = binary::open(content).ok()?;
+    let most = Vote::most_column_bytes(entries + parts.uploads.len());
+    for column in &mut parts.columns {
+        let room = most.checked_sub(column.len() + 8)?;
+        let header = [SKIPPABLE_FRAME, room as u32].map(u32::to_le_bytes);
+        *column = [column, header.as_flattened(), &vec![0; room]]
+            .concat()
+            .into();
+    }
+    Some(binary::seal(&parts))
 }

@@ -2,18 +2,8 @@
 
 use lanternway_codec::mirror;
 use lanternway_format::{DocumentId, Period};
-use serde::{Deserialize, Serialize};
 
-use crate::Client;
-
-/// A base stays in the bucket of its first request. Otherwise a mirror that withheld lists would see in which period
-/// the client crossed a bucket's edge, and so learn the period held.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Bucket {
-    pub base: DocumentId,
-    /// `None` once a mirror's deltas have failed. The client then asks as a new one does.
-    pub floor: Option<Period>,
-}
+use crate::{Client, known_mirrors::Bucket};
 
 impl Client {
     /// It is stored before any mirror hears of it.

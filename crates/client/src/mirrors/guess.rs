@@ -8,8 +8,7 @@ use lanternway_download::{Offence, Report};
 use lanternway_format::LeanDocument;
 use lanternway_net::Endpoint;
 
-use super::Bucket;
-use crate::{Client, Mirror};
+use crate::{Client, Mirror, known_mirrors::Bucket};
 
 impl Client {
     /// The mirrors to try in place of those servers that lack a cache's paths.

@@ -5,7 +5,7 @@
 //! Nobody is believed that there is no newer list.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lanternway_download::pace::{Try, poll_interval};
@@ -14,26 +14,13 @@ use lanternway_format::{LeanDocument, Period};
 use lanternway_net::Endpoint;
 use lanternway_net::time::{Instant, sleep_until};
 
-use super::distinct;
-use crate::annex::{SILENT_PATIENCES, SLOW, next_to_end};
-use crate::refresh::joined;
 use crate::{Client, Mirror, Via};
-
-/// Until when the next source is held back. Whoever makes progress renews it.
-#[derive(Default)]
-pub(crate) struct Lease(Mutex<Option<Instant>>);
-
-impl Lease {
-    pub fn renew(&self, length: Duration) {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(Instant::now() + length);
-    }
-
-    /// `None` once it has run out.
-    fn end(&self) -> Option<Instant> {
-        let end = *self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        end.filter(|end| *end > Instant::now())
-    }
-}
+use crate::{
+    annex::{SILENT_PATIENCES, SLOW, next_to_end},
+    known_mirrors::distinct,
+    lease::Lease,
+    progress::joined,
+};
 
 #[derive(Clone, PartialEq)]
 enum Party {

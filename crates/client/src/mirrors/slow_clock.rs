@@ -11,9 +11,8 @@ use lanternway_download::{Offence, Outcome, Report, Watches};
 use lanternway_format::Period;
 
 use super::race::Haul;
-use crate::refresh::joined;
-use crate::time::words;
 use crate::{Client, Mirror, Via};
+use crate::{doubts::words, progress::joined};
 
 /// An honest mirror needs no more in one download: for a list that is refused as too far ahead of the clock, for the
 /// list in use, and for the next. One that gives old lists one by one then makes way for the others.

@@ -7,10 +7,13 @@ use lanternway_format::{Digest, Document, DocumentId, Form, LeanDocument, Period
 use lanternway_net::time::Instant;
 
 use super::race::Haul;
-use super::{Bucket, Lease};
-use crate::annex::{SILENT_PATIENCES, SLOW};
 use crate::assembler::Assembler;
 use crate::{Client, Mirror, Progress, Via};
+use crate::{
+    annex::{SILENT_PATIENCES, SLOW},
+    known_mirrors::Bucket,
+    lease::Lease,
+};
 
 /// A mirror's folder, as this client reads it.
 struct Reader<'a> {

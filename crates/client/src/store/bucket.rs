@@ -3,7 +3,7 @@
 use lanternway_files::config::FileError;
 
 use super::{Store, remove};
-use crate::mirrors::Bucket;
+use crate::known_mirrors::Bucket;
 
 const BUCKET_FILE: &str = "bucket";
 

@@ -7,7 +7,10 @@ use lanternway_files::{Draft, fs};
 use lanternway_format::{MAX_DOCUMENT_BYTES, Period, Trust, UnverifiedLean};
 
 use super::{Store, remove};
-use crate::split::{MAX_SPLITS, Split, Splits};
+use crate::{
+    Split,
+    kept_splits::{MAX_SPLITS, Splits},
+};
 
 const PREFIX: &str = "split-";
 const UNCONFIRMED_SUFFIX: &str = ".unconfirmed";

@@ -1,9 +1,9 @@
-//! The file `guard-turns`. It exists only from a client's first [errand](crate::errand) until it has a usable list.
+//! The file `guard-turns`. It exists only from a client's first [errand](crate::client::errand) until it has a usable list.
 
 use lanternway_files::config::FileError;
 
 use super::{Store, remove};
-use crate::turns::Roster;
+use crate::roster::Roster;
 
 const TURNS_FILE: &str = "guard-turns";
 

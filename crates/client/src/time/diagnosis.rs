@@ -22,7 +22,7 @@ impl Judge {
     /// Judges the machine's clock by the proven time, and by the `settled` one or else by what most servers say.
     ///
     /// They may have spoken up to `unheard` before a paused client heard. `newest` is the latest list known of.
-    pub(super) fn diagnose(
+    pub(crate) fn diagnose(
         &self,
         settled: Option<Timestamp>,
         words: &[Word],
@@ -62,7 +62,7 @@ impl Judge {
     }
 
     /// How far the machine's clock is from a period that an authority has called the present one.
-    pub(super) fn differs_from(&self, period: Period) -> Option<WrongClock> {
+    pub(crate) fn differs_from(&self, period: Period) -> Option<WrongClock> {
         let own = self.schedule.period_at(self.machine);
         let periods = u32::try_from(own.0.abs_diff(period.0)).ok()?;
         let by = (self.schedule.length.checked_mul(periods)).filter(|by| !by.is_zero())?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lanternway_format::{Period, Schedule, Timestamp};
 
 /// `Date` headers have whole seconds and take time to arrive, so smaller differences mean nothing.
-pub(super) const DATE_TOLERANCE: Duration = Duration::from_secs(5);
+pub(crate) const DATE_TOLERANCE: Duration = Duration::from_secs(5);
 /// No sound network has signed a document further ahead of the true time than this.
 const MAX_PERIODS_AHEAD: u64 = 2;
 
@@ -32,7 +32,7 @@ pub(crate) struct Word {
 }
 
 /// What the authorities' time takes away.
-pub(super) struct Retreat {
+pub(crate) struct Retreat {
     /// The proven time is false, and this is all that is left of it.
     pub proven: Option<Timestamp>,
     /// The lists after this period are of the far future.
@@ -50,7 +50,7 @@ impl Judge {
     }
 
     /// Before this time, a list of `period` is of the far future.
-    pub(super) fn earliest_signing(&self, period: Period) -> Timestamp {
+    pub(crate) fn earliest_signing(&self, period: Period) -> Timestamp {
         match period.0.saturating_sub(MAX_PERIODS_AHEAD) {
             0 => Timestamp(0),
             present => self.schedule.valid_after(Period(present)),
@@ -58,12 +58,12 @@ impl Judge {
     }
 
     /// The time that has come, unless wrong clocks signed a list.
-    pub(super) fn shown(&self) -> Timestamp {
+    pub(crate) fn shown(&self) -> Timestamp {
         (self.proven).max(self.earliest_signing(self.newest.unwrap_or_default()))
     }
 
     /// Whether a list is at odds with the machine's clock.
-    pub(super) fn is_at_odds(&self) -> bool {
+    pub(crate) fn is_at_odds(&self) -> bool {
         self.proven.since(self.machine) > self.schedule.skew() || self.shown() > self.now()
     }
 
@@ -74,7 +74,7 @@ impl Judge {
 
     /// The time in doubt when `held` is overdue. The machine's clock may be as fast as its signers' were, and a
     /// program that `corrects` its clock also doubts that the list is as old as that clock says.
-    pub(super) fn doubt_if_overdue(&self, held: Period, corrects: bool) -> Option<Timestamp> {
+    pub(crate) fn doubt_if_overdue(&self, held: Period, corrects: bool) -> Option<Timestamp> {
         let (schedule, now) = (self.schedule, self.now());
         let ages = [schedule.valid_until(held), schedule.usable_until(held)];
         let passed = ages.into_iter().filter(|it| corrects && *it <= now);
@@ -86,7 +86,7 @@ impl Judge {
     /// A server dissents if it denies that time, or is lists behind the client. After a voiding each is, whatever
     /// its clock says. One is enough, unless the client hasn't run out of lists, and the others are most, and more
     /// than can be liars.
-    pub(super) fn is_contested(&self, words: &[Word], doubted: Timestamp) -> bool {
+    pub(crate) fn is_contested(&self, words: &[Word], doubted: Timestamp) -> bool {
         let is_behind = |word: &Word| word.newest.is_some_and(|it| Some(it.next()) < self.newest);
         let dissents = |word: &&Word| is_short_of(word.time, doubted) || is_behind(word);
         let dissenters = words.iter().filter(dissents).count();
@@ -97,7 +97,7 @@ impl Judge {
 
     /// Whether a list of the far future is refused: by the `settled` time, or else by most `words`. It must be taken
     /// or left even if nobody has answered, and is then left if the client has no need of it.
-    pub(super) fn refuses(
+    pub(crate) fn refuses(
         &self,
         period: Period,
         settled: Option<Timestamp>,
@@ -113,7 +113,7 @@ impl Judge {
     }
 
     /// The client goes back no further than the machine's own clock.
-    pub(super) fn retreat_to(&self, settled: Timestamp) -> Retreat {
+    pub(crate) fn retreat_to(&self, settled: Timestamp) -> Retreat {
         let present = self.schedule.period_at(settled.max(self.machine));
         let last = Period(present.0 + MAX_PERIODS_AHEAD);
         let is_far = |it: Period| it > last && is_short_of(settled, self.earliest_signing(it));
@@ -126,7 +126,7 @@ impl Judge {
     /// The times by which the list in use expires before the switch to the next.
     ///
     /// The next one proves only its cut, at which a list that is four periods older is still usable.
-    pub(super) fn times_of_expiry(&self, words: &[Word]) -> Vec<Timestamp> {
+    pub(crate) fn times_of_expiry(&self, words: &[Word]) -> Vec<Timestamp> {
         let Some((current, top)) = self.current.zip(self.top()) else {
             return Vec::new();
         };
@@ -163,7 +163,7 @@ impl Judge {
 
     /// Whether a time that was settled earlier still holds. It has run on by a clock which stands still while the
     /// machine sleeps, so some server must have just said the same.
-    pub(super) fn confirms(&self, words: &[Word], settled: Timestamp) -> bool {
+    pub(crate) fn confirms(&self, words: &[Word], settled: Timestamp) -> bool {
         let gap = |word: &Word| Duration::from_millis(word.time.0.abs_diff(settled.0));
         (words.iter()).any(|it| gap(it) <= self.schedule.skew() + DATE_TOLERANCE)
     }

@@ -5,18 +5,15 @@
 //! every true list until its date, and the time that it proves would run on after that.
 //!
 //! So evidence has three ranks. Any server's word may raise a doubt, the witnesses' can end one, and only
-//! the authorities' sets the client back. [`Judge`] weighs it all, with no clock and no I/O. [`doubts`] acts on
-//! its verdicts, and [`inquiry`] does the asking.
+//! the authorities' sets the client back. [`Judge`] weighs it all, with no clock and no I/O. [`doubts`](crate::doubts)
+//! does the asking, and acts on its verdicts.
 
 mod clock;
 mod diagnosis;
-mod doubts;
-mod inquiry;
 mod judge;
-mod testimony;
+mod settlement;
 
 pub(crate) use clock::{Clock, Moment};
 pub use diagnosis::WrongClock;
-pub(crate) use doubts::Doubts;
-pub(crate) use inquiry::{LAST_PERIOD, Nothing, words};
-pub(crate) use judge::{Judge, Word};
+pub(crate) use judge::{DATE_TOLERANCE, Judge, Word};
+pub(crate) use settlement::{Doubts, Settlement};

@@ -14,8 +14,7 @@ use web_sys::{
     ReferrerPolicy, RequestCache, RequestCredentials, RequestInit, RequestRedirect,
 };
 
-use super::pipeline::Reply;
-use super::{Body, HttpError};
+use super::{Body, HttpError, Reply};
 use crate::{Connecting, Endpoint, Stream, Transport, wire};
 
 #[wasm_bindgen]

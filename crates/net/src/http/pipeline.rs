@@ -1,21 +1,18 @@
 //! Several requests on one connection, each sent without waiting for the replies before it.
 
 use std::collections::VecDeque;
-use std::pin::Pin;
 
 use bytes::Bytes;
 use http::header::CONNECTION;
 use http::response::Parts;
-use http::{HeaderValue, Request, Response, Version};
+use http::{HeaderValue, Request, Version};
 
 #[cfg(target_family = "wasm")]
 use super::fetch::Turns;
 #[cfg(not(target_family = "wasm"))]
 use super::turns::Turns;
-use super::{Body, HttpError};
+use super::{Body, HttpError, Reply};
 use crate::{Endpoint, Stream};
-
-pub(super) type Reply = Pin<Box<dyn Future<Output = Result<Response<Body>, HttpError>> + Send>>;
 
 /// A connection that is kept. Dropping it closes it.
 ///

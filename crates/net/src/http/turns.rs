@@ -13,9 +13,8 @@ use http::Request;
 use http::header::{CONNECTION, CONTENT_LENGTH};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::Body;
 use super::connection::send_first;
-use super::pipeline::Reply;
+use super::{Body, Reply};
 use crate::{Endpoint, Stream};
 
 #[derive(Clone)]

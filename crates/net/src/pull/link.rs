@@ -6,10 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternway_format::Form;
 
-use super::pace::{Line, Pace};
 use super::pieces::Pieces;
-use super::puller::FirstFlight;
 use super::{FIRST_BYTES, Id, LEASE, Pull, Status, Token, Verdict, split_piece};
+use super::{
+    first_flight::FirstFlight,
+    pace::{Line, Pace},
+};
 use crate::datagram::DATAGRAM_BYTES;
 use crate::seal::{Blocks, PieceKey, Question};
 

@@ -10,6 +10,7 @@
 //!
 //! A client drives one [`Puller`] for each download, and a server one [`Sender`] for each client.
 
+mod first_flight;
 mod link;
 mod pace;
 mod pieces;
@@ -26,10 +27,12 @@ use serde::{Deserialize, Serialize};
 use crate::datagram::{DATAGRAM_BYTES, PIECE, PULL, STATUS};
 use crate::seal::{PieceKey, TAG_BYTES};
 
+pub use crate::token::Token;
+pub use first_flight::FirstFlight;
 pub use link::News;
-pub use puller::{FirstFlight, Puller};
+pub use puller::Puller;
 pub use sender::{Loss, Sender};
-pub use token::{Token, Tokens};
+pub use token::Tokens;
 
 /// How much the first pull to a server earns. It fills three pieces, and is a quarter of a usual block.
 pub const FIRST_BYTES: u32 = 3584;

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use lanternway_format::Digest;
 
+use crate::token::Token;
+
 /// A token is good in the minute in which it was made, and in the next.
 const EPOCH_S: u64 = 60;
-
-/// What a server sent to an address and port. A client keeps it for one download at most.
-pub type Token = [u8; 8];
 
 /// Makes and checks one server's tokens. Times are since any fixed moment.
 pub struct Tokens {

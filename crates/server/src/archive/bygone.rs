@@ -12,7 +12,6 @@ use lanternway_format::{Form as Asked, Period};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use super::shared::Shared;
 use super::{Archive, Finished, Form, Item};
 
 /// What these bodies may take, for as long as anyone is being sent them. It is 40 snapshots of 50,000 relays.
@@ -24,7 +23,7 @@ const TIME_AHEAD: Duration = Duration::from_secs(16);
 
 /// The bodies that have been built, and what is left for more.
 pub(super) struct Bygone {
-    built: HashMap<Item, Arc<Finished>>,
+    pub built: HashMap<Item, Arc<Finished>>,
     /// A permit for each free byte.
     room: Arc<Semaphore>,
     /// One build waits for the archive's thread at a time, so that a new document is never behind more.
@@ -96,52 +95,19 @@ impl Archive {
     }
 }
 
-impl Shared {
-    fn build_bygone(self: &Arc<Self>, item: Item, reuse: Reuse) -> Option<Arc<Finished>> {
-        if let Some(finished) = self.index().bygone.known(item, reuse) {
-            return Some(finished);
-        }
-        let fresh = match item.form {
-            Form::Steps(base, asked) => self.build_steps(base, item.target, asked, |last| {
-                self.build_bygone(last, reuse)
-            })?,
-            form => {
-                let target = self.old_target(item.target)?;
-                let asked = match form {
-                    Form::MapSnapshot | Form::MapDeltaFrom(_) if !target.proves_keys() => {
-                        return None;
-                    }
-                    Form::MapSnapshot | Form::MapDeltaFrom(_) => Asked::Map,
-                    _ => Asked::List,
-                };
-                let base = match form.clients_base() {
-                    Some(base) => Some(self.read_lean(base)?),
-                    None => None,
-                };
-                let base = base.as_ref().map(|(body, digest)| (&**body, *digest));
-                let bytes = target.delta_from(base, asked)?;
-                let bytes = self.index().bygone.count(bytes)?;
-                Finished::new(item.target, bytes)
-            }
-        };
-        let built = &mut self.index().bygone.built;
-        Some(built.entry(item).or_insert(fresh).clone())
-    }
-}
-
 impl Bygone {
     pub(super) fn clear(&mut self) {
         self.built.clear();
     }
 
     /// A snapshot shows no base, and goes in plain text.
-    fn known(&self, item: Item, reuse: Reuse) -> Option<Arc<Finished>> {
+    pub(super) fn known(&self, item: Item, reuse: Reuse) -> Option<Arc<Finished>> {
         let may_show = reuse == Reuse::Allowed || item.form.is_snapshot();
         self.built.get(&item).filter(|_| may_show).cloned()
     }
 
     /// Makes room if it must. `None` if replies that are under way have it all.
-    fn count(&mut self, mut bytes: Vec<u8>) -> Option<Bytes> {
+    pub(super) fn count(&mut self, mut bytes: Vec<u8>) -> Option<Bytes> {
         if self.room.available_permits() < bytes.len() {
             self.clear();
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, Either, Ready, ok};
 
-use super::{Feed, Padded, Text};
+use super::{Feed, Text};
 
 /// Bytes that may have to come from the disk, or from another server.
 pub(crate) type Taking = Either<Ready<io::Result<Bytes>>, BoxFuture<'static, io::Result<Bytes>>>;
@@ -75,5 +75,56 @@ impl From<Bytes> for Content {
 impl From<Vec<u8>> for Content {
     fn from(bytes: Vec<u8>) -> Self {
         Bytes::from(bytes).into()
+    }
+}
+
+/// Bytes and then zeros. The zeros are only counted: each asker chooses its own padding, and a
+/// padded copy for each would let one address fill the memory.
+#[derive(Clone)]
+pub(crate) struct Padded {
+    /// Two, so that many updates in two steps can share their second.
+    pub parts: [Bytes; 2],
+    pub zeros: usize,
+}
+
+impl Padded {
+    pub(super) fn joined(parts: [Bytes; 2]) -> Self {
+        Self { parts, zeros: 0 }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.parts[0].len() + self.parts[1].len() + self.zeros
+    }
+
+    pub(crate) fn slice(&self, range: Range<usize>) -> Self {
+        let mut offset = 0;
+        let parts = self.parts.each_ref().map(|part| {
+            let within = |at: usize| at.saturating_sub(offset).min(part.len());
+            let slice = part.slice(within(range.start)..within(range.end));
+            offset += part.len();
+            slice
+        });
+        let zeros = range.len() - parts[0].len() - parts[1].len();
+        Self { parts, zeros }
+    }
+
+    /// Spells out a part that is about to be sent.
+    pub(crate) fn read(&self, range: Range<usize>) -> Bytes {
+        let (length, Self { parts, zeros }) = (range.len(), self.slice(range));
+        let whole = parts.iter().find(|it| it.len() == length).cloned();
+        whole.unwrap_or_else(|| [&parts[0][..], &parts[1], &vec![0; zeros]].concat().into())
+    }
+}
+
+impl From<Bytes> for Padded {
+    fn from(bytes: Bytes) -> Self {
+        Self::joined([bytes, Bytes::new()])
+    }
+}
+
+impl Text {
+    pub(crate) fn into_content(self: Arc<Self>) -> Content {
+        let all = 0..self.length;
+        Content::Text(self, all)
     }
 }

@@ -9,45 +9,23 @@ use std::path::{Path, PathBuf};
 use lanternway_files::{checked, config};
 use lanternway_format::{Epoch, Period, Trust};
 
-use super::{Archive, ArchiveError, Index};
+use super::{Archive, ArchiveError};
 
 const FILE: &str = "doubt";
 const MAX_BYTES: u64 = 1024;
 
 /// Until a document after this period is held, only the hand-overs up to this epoch are sure.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct Doubt(Period, Epoch);
+pub(super) struct Doubt(pub Period, pub Epoch);
 
 impl Doubt {
-    fn read(path: &Path) -> Option<Self> {
+    pub(super) fn read(path: &Path) -> Option<Self> {
         // A damaged note isn't set aside, or the next start would find none.
         let bytes = config::read_bytes(path, MAX_BYTES).ok()?;
         let text = str::from_utf8(checked::content(&bytes)?).ok()?;
         let (period, epoch) = text.split_once(' ')?;
         let (period, epoch) = (period.parse().ok()?, epoch.parse().ok()?);
         Some(Self(Period(period), Epoch(epoch)))
-    }
-}
-
-impl Index {
-    /// Comes once the stored periods are known. A note that can't be read may be about any of them.
-    pub(super) fn read_doubt(&mut self, folder: &Path) {
-        let path = path(folder);
-        self.written_doubt = Doubt::read(&path);
-        self.doubt = self.written_doubt;
-        if self.doubt.is_none() && !matches!(path.try_exists(), Ok(false)) {
-            tracing::warn!(
-                "{} can't be read, so no stored hand-over is sure",
-                path.display()
-            );
-            let newest = self
-                .parents
-                .keys()
-                .next_back()
-                .copied()
-                .max(self.unreadable);
-            self.doubt = Some(Doubt(newest.unwrap_or_default(), Epoch(0)));
-        }
     }
 }
 
@@ -79,7 +57,7 @@ impl Archive {
     }
 }
 
-fn path(folder: &Path) -> PathBuf {
+pub(super) fn path(folder: &Path) -> PathBuf {
     folder.join(FILE)
 }
 

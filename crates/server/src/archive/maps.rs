@@ -3,13 +3,10 @@
 //! The signed header decides, so every server answers alike. A network that proves no keys builds nothing here.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use lanternway_codec::encode_map;
-use lanternway_format::parts::Map;
 use lanternway_format::{Document, Period, STALE_PERIODS, UnverifiedLean};
 
-use super::shared::{DOCUMENTS_IN_MEMORY, Shared};
+use super::DOCUMENTS_IN_MEMORY;
 use super::{Archive, Form, Item};
 
 /// No list is usable that is more periods behind the newest.
@@ -17,7 +14,7 @@ const MAX_AGE: usize = DOCUMENTS_IN_MEMORY + STALE_PERIODS as usize;
 
 /// The periods whose maps are served, each with its map while that is in memory.
 #[derive(Default)]
-pub(super) struct Maps(BTreeMap<Period, Option<UnverifiedLean>>);
+pub(super) struct Maps(pub BTreeMap<Period, Option<UnverifiedLean>>);
 
 impl Maps {
     /// Notes a new document. An older one's snapshot is served for as long as its list is usable.
@@ -80,34 +77,5 @@ impl Archive {
             _ => Form::Snapshot,
         };
         Item { form, ..item }
-    }
-}
-
-impl Shared {
-    /// The delta of `target`'s map from that of `base`, or without one its snapshot.
-    pub(super) fn build_map(
-        self: &Arc<Self>,
-        base: Option<Period>,
-        target: Period,
-    ) -> Option<Vec<u8>> {
-        let map = self.map(target)?;
-        let Some(base) = base else {
-            return Some(encode_map(None, &map));
-        };
-        let (list, digest) = self.read_lean(base)?;
-        Some(encode_map(Some((&Map::of(&list), digest)), &map))
-    }
-
-    fn map(self: &Arc<Self>, period: Period) -> Option<UnverifiedLean> {
-        if let Some(map) = self.index().maps.0.get(&period)? {
-            return Some(map.clone());
-        }
-        let map = self.read(period)?.to_lean().to_map();
-        match map {
-            Some(_) => self.index().maps.0.insert(period, map.clone()),
-            // Its `parts` line is false, so clients that ask again get the list.
-            None => self.index().maps.0.remove(&period),
-        };
-        map
     }
 }

@@ -24,12 +24,16 @@ mod steps;
 mod storing;
 mod text;
 mod waiter;
+mod worker;
 
-use std::ops::Bound::{Excluded, Unbounded};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
+use std::{
+    collections::BTreeMap,
+    ops::Bound::{Excluded, Unbounded},
+};
 
 use lanternway_files::config::FileError;
 use lanternway_format::{
@@ -40,18 +44,17 @@ use lanternway_net::seal::MAX_DIRECT_LAG;
 use tokio::sync::{oneshot, watch};
 
 use bygone::Reuse;
-pub(crate) use content::{Content, Taking};
+pub(crate) use content::{Content, Padded, Taking};
 use disk::Disk;
 pub(crate) use feed::{Feed, Head, Offer};
 pub(crate) use hints::Hints;
-pub(crate) use padded::Padded;
 pub use replies::etag;
 pub(crate) use replies::{Finished, Form, Item};
-pub use shared::Worker;
-use shared::{DOCUMENTS_IN_MEMORY, Index, Job, Shared};
+use shared::{Index, Shared};
 pub(crate) use storing::log_failure;
 pub use text::Text;
-use waiter::Waiter;
+use waiter::{Job, Waiter};
+pub use worker::Worker;
 
 /// How many documents every server keeps: a week, at hourly periods.
 pub const HISTORY_DOCUMENTS: usize = MAX_DIRECT_LAG as usize + DOCUMENTS_IN_MEMORY;
@@ -59,6 +62,12 @@ pub const HISTORY_DOCUMENTS: usize = MAX_DIRECT_LAG as usize + DOCUMENTS_IN_MEMO
 pub const LONG_HISTORY_DOCUMENTS: usize = 768 + DOCUMENTS_IN_MEMORY;
 /// Nearly every client that isn't cold is at most this many documents behind.
 pub(crate) const COMMON_LAG: usize = 12;
+
+/// The one in use and the next.
+const DOCUMENTS_IN_MEMORY: usize = 2;
+
+/// First steps grow with this, and there are fewer second ones. At a day, a month of each takes about as much memory.
+const MILESTONE_PERIODS: u64 = 24;
 
 /// A history of documents in one folder. Cloning is cheap, and clones share everything.
 #[derive(Clone)]
@@ -119,7 +128,14 @@ impl Archive {
         clock: Clock,
         [reader, writer, of_texts]: [Waiter; 3],
     ) -> Result<(Self, Worker), ArchiveError> {
-        let (disk, index) = Disk::open(folder, network)?;
+        let (disk, found) = Disk::open(folder, network)?;
+        let mut index = Index {
+            parents: found.parents,
+            unreadable: found.unreadable,
+            damaged: found.damaged,
+            ..Index::default()
+        };
+        index.read_doubt(folder);
         let shared = Arc::new(Shared {
             disk: Arc::new(disk),
             reader,
@@ -537,4 +553,11 @@ impl Archive {
 fn parent_period(document: &impl AnyDocument) -> Period {
     let parent = document.unverified_body().parent;
     parent.map_or(Period(0), |parent| parent.period)
+}
+
+/// Where the first step from `base` leads, if both are held. Every server with that chain chooses the same.
+fn milestone(held: &BTreeMap<Period, Period>, base: Period) -> Option<Period> {
+    held.get(&base)?;
+    let due = Period(base.next().0.next_multiple_of(MILESTONE_PERIODS));
+    held.range(due..).next().map(|(period, _)| *period)
 }

@@ -8,28 +8,11 @@ use lanternway_format::{
     Digest, Form as Asked, LeanBody, Period, UnverifiedDocument, UnverifiedLean,
 };
 
-use super::shared::Shared;
-
 /// A document that has left memory, in the forms that replies to it are built from.
 pub(super) struct OldTarget {
-    document: UnverifiedDocument,
-    lean: Arc<LeanBody>,
-    map: OnceLock<Option<UnverifiedLean>>,
-}
-
-impl Shared {
-    pub(super) fn old_target(self: &Arc<Self>, period: Period) -> Option<Arc<OldTarget>> {
-        let known = self.index().old_target.clone();
-        known.filter(|it| it.period() == period).or_else(|| {
-            let target = Arc::new(OldTarget {
-                document: self.read(period)?,
-                lean: self.read_lean(period)?.0,
-                map: OnceLock::new(),
-            });
-            self.index().old_target = Some(target.clone());
-            Some(target)
-        })
-    }
+    pub document: UnverifiedDocument,
+    pub lean: Arc<LeanBody>,
+    pub map: OnceLock<Option<UnverifiedLean>>,
 }
 
 impl OldTarget {

@@ -1,63 +1,18 @@
 //! Deltas padded to a length that doesn't show which period they start from.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternway_format::Period;
 use lanternway_net::seal::Outline;
 
-use super::bygone::Reuse;
-use super::steps::MILESTONE_PERIODS;
 use super::{Archive, Content, Finished, Form, Item};
+use super::{MILESTONE_PERIODS, bygone::Reuse, content::Padded};
 
 /// How many of a bucket's deltas are measured, oldest first. That is all of them up to a lag of 12.
 /// Beyond that each would be a build of its own, and the oldest are all but always the longest.
 const MEASURED_BASES: usize = 6;
-
-/// Bytes and then zeros. The zeros are only counted: each asker chooses its own padding, and a
-/// padded copy for each would let one address fill the memory.
-#[derive(Clone)]
-pub(crate) struct Padded {
-    /// Two, so that many updates in two steps can share their second.
-    parts: [Bytes; 2],
-    zeros: usize,
-}
-
-impl Padded {
-    pub(super) fn joined(parts: [Bytes; 2]) -> Self {
-        Self { parts, zeros: 0 }
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.parts[0].len() + self.parts[1].len() + self.zeros
-    }
-
-    pub(crate) fn slice(&self, range: Range<usize>) -> Self {
-        let mut offset = 0;
-        let parts = self.parts.each_ref().map(|part| {
-            let within = |at: usize| at.saturating_sub(offset).min(part.len());
-            let slice = part.slice(within(range.start)..within(range.end));
-            offset += part.len();
-            slice
-        });
-        let zeros = range.len() - parts[0].len() - parts[1].len();
-        Self { parts, zeros }
-    }
-
-    /// Spells out a part that is about to be sent.
-    pub(crate) fn read(&self, range: Range<usize>) -> Bytes {
-        let (length, Self { parts, zeros }) = (range.len(), self.slice(range));
-        let whole = parts.iter().find(|it| it.len() == length).cloned();
-        whole.unwrap_or_else(|| [&parts[0][..], &parts[1], &vec![0; zeros]].concat().into())
-    }
-}
-
-impl From<Bytes> for Padded {
-    fn from(bytes: Bytes) -> Self {
-        Self::joined([bytes, Bytes::new()])
-    }
-}
 
 impl Archive {
     /// The delta `item` before its signatures, padded to the longest of those from `bases`, if they can be built.

@@ -1,31 +1,32 @@
-//! The state behind an archive's handles, and the thread that works on it.
+//! The state behind an archive's handles.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
-use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::OnceLock,
+};
 
 use bytes::Bytes;
-use lanternway_codec::{encode_annex, encode_from, encode_with_lean};
-use lanternway_format::{Document, Period, Trust, UnverifiedDocument};
+use lanternway_format::{Document, Epoch, Period, Trust, UnverifiedDocument};
 use lanternway_net::Clock;
 use tokio::sync::watch;
 
-use super::bygone::Bygone;
 use super::disk::Disk;
 use super::maps::Maps;
 use super::old_target::OldTarget;
 use super::past::Past;
 use super::replies::{Finished, Form, Item, Replies};
-use super::steps::milestone;
 use super::text::TextFiles;
 use super::waiter::{STALL, Waiter};
+use super::{
+    DOCUMENTS_IN_MEMORY,
+    bygone::Bygone,
+    doubt::{Doubt, path},
+    milestone,
+};
 use super::{HISTORY_DOCUMENTS, Hints, LONG_HISTORY_DOCUMENTS, Text};
-
-/// The one in use and the next.
-pub(super) const DOCUMENTS_IN_MEMORY: usize = 2;
-
-pub(super) type Job = Box<dyn FnOnce() + Send>;
 
 pub(super) struct Shared {
     pub(super) disk: Arc<Disk>,
@@ -75,62 +76,9 @@ pub(super) struct Index {
     pub(super) published: Period,
 }
 
-/// Does an archive's blocking work.
-pub struct Worker {
-    pub(super) shared: Arc<Shared>,
-    pub(super) queue: Receiver<Option<Job>>,
-}
-
-impl Worker {
-    /// Does all that has been asked for so far.
-    pub fn catch_up(&self) {
-        self.catch_up_while(|| true);
-    }
-
-    /// The same, but it asks before each build, and leaves the rest for later once it may not.
-    pub fn catch_up_while(&self, may_build: impl FnMut() -> bool) {
-        self.shared.work_until_idle(None, &self.queue, may_build);
-    }
-
-    pub(super) fn work_until_dropped(&self) {
-        while let Ok(job) = self.queue.recv() {
-            self.shared.work_until_idle(job, &self.queue, || true);
-        }
-    }
-}
-
 impl Shared {
     pub(super) fn index(&self) -> MutexGuard<'_, Index> {
         self.index.lock().expect("no panic under the lock")
-    }
-
-    /// Takes all waiting jobs and one build in turn, so that neither can starve the other. A job whose
-    /// caller has gone costs nothing, so strangers who hang up can't put builds before the follower's.
-    fn work_until_idle(
-        self: &Arc<Self>,
-        first: Option<Job>,
-        queue: &Receiver<Option<Job>>,
-        mut may_build: impl FnMut() -> bool,
-    ) {
-        let mut jobs = Vec::from_iter(first);
-        loop {
-            jobs.into_iter().for_each(|job| job());
-            if self.texts.has_spent() && self.writer.behind().is_none() {
-                let files = self.texts.clone();
-                self.writer.run(STALL, move || files.close_spent());
-            }
-            let is_held = self.index().replies.has_work() && !may_build();
-            let item = (!is_held).then(|| self.index().replies.next_to_build());
-            if let Some(item) = item.flatten() {
-                // Slow downloads ask for replaced snapshots, which are so built at most once a period.
-                self.drop_replies_but(Form::is_snapshot);
-                self.build(item);
-            }
-            jobs = queue.try_iter().flatten().collect();
-            if jobs.is_empty() && (is_held || !self.index().replies.has_work()) {
-                break;
-            }
-        }
     }
 
     /// Keeps replies for the document in use and those in memory, and each document's way to its parent.
@@ -138,7 +86,7 @@ impl Shared {
         self.drop_replies_but(|_| false);
     }
 
-    fn drop_replies_but(&self, is_spared: fn(Form) -> bool) {
+    pub(super) fn drop_replies_but(&self, is_spared: fn(Form) -> bool) {
         let mut index = self.index();
         let in_use = index.in_use(self.trust.network().schedule().period_at(self.clock.now()));
         let Index {
@@ -154,51 +102,6 @@ impl Shared {
             _ if is_spared(form) => true,
             _ => Some(target) == in_use || recent.contains_key(&target),
         });
-    }
-
-    pub(super) fn build(self: &Arc<Self>, item: Item) {
-        let read = |period| self.read(period);
-        let whole = |base: Option<Period>| match base {
-            Some(base) => read(base).map(Some),
-            None => Some(None),
-        };
-        let finished = || {
-            let target = || read(item.target);
-            let bytes = match item.form {
-                Form::Text | Form::AnnexText => return Some(self.text(item, &target()?)),
-                Form::Snapshot | Form::DeltaFrom(_) => {
-                    self.build_list(item.form.clients_base(), &target()?)?
-                }
-                Form::MapSnapshot | Form::MapDeltaFrom(_) => {
-                    self.build_map(item.form.clients_base(), item.target)?
-                }
-                Form::Steps(base, asked) => {
-                    return self.build_steps(base, item.target, asked, |last| self.obtain(last));
-                }
-                Form::FirstStep(base, asked) => self.build_first_step(base, item.target, asked)?,
-                Form::WholeFrom(base) => encode_from(whole(base)?.as_ref(), &target()?),
-                Form::AnnexFrom(base) => {
-                    let body = whole(base)?.map(|base| base.unverified_body().clone());
-                    encode_annex(body.as_deref(), &target()?)
-                }
-            };
-            Some(Finished::new(item.target, bytes.into_boxed_slice().into()))
-        };
-        self.finish(item, finished());
-    }
-
-    fn build_list(
-        self: &Arc<Self>,
-        base: Option<Period>,
-        target: &UnverifiedDocument,
-    ) -> Option<Vec<u8>> {
-        let (lean, _) = self.read_lean(target.period())?;
-        let base = match base {
-            Some(base) => Some(self.read_lean(base)?),
-            None => None,
-        };
-        let base = base.as_ref().map(|(body, digest)| (&**body, *digest));
-        Some(encode_with_lean(base, &lean, target))
     }
 
     /// It stays in memory only if the disk won't take it.
@@ -226,6 +129,19 @@ impl Shared {
         {
             let _sent_by_copying_if_this_fails = finished.keep_copy();
         }
+    }
+
+    pub(super) fn old_target(self: &Arc<Self>, period: Period) -> Option<Arc<OldTarget>> {
+        let known = self.index().old_target.clone();
+        known.filter(|it| it.period() == period).or_else(|| {
+            let target = Arc::new(OldTarget {
+                document: self.read(period)?,
+                lean: self.read_lean(period)?.0,
+                map: OnceLock::new(),
+            });
+            self.index().old_target = Some(target.clone());
+            Some(target)
+        })
     }
 }
 
@@ -291,5 +207,25 @@ impl Index {
     /// The period, if a delta can be made from it.
     pub(super) fn base(&self, held: Period) -> Option<Period> {
         self.parents.contains_key(&held).then_some(held)
+    }
+
+    /// Comes once the stored periods are known. A note that can't be read may be about any of them.
+    pub(super) fn read_doubt(&mut self, folder: &Path) {
+        let path = path(folder);
+        self.written_doubt = Doubt::read(&path);
+        self.doubt = self.written_doubt;
+        if self.doubt.is_none() && !matches!(path.try_exists(), Ok(false)) {
+            tracing::warn!(
+                "{} can't be read, so no stored hand-over is sure",
+                path.display()
+            );
+            let newest = self
+                .parents
+                .keys()
+                .next_back()
+                .copied()
+                .max(self.unreadable);
+            self.doubt = Some(Doubt(newest.unwrap_or_default(), Epoch(0)));
+        }
     }
 }

@@ -4,26 +4,15 @@
 //! period. So the first step leads to the next *milestone*, which is at most a day away, and never changes. The second
 //! leads on from there, and is shared by all the bases of that day.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lanternway_codec::{TWO_STEPS, join_signatures};
 use lanternway_format::{Form as Asked, Period};
 
-use super::padded::split_signatures;
 use super::replies::AHEAD_BYTES;
 use super::shared::{Index, Shared};
 use super::{Archive, Finished, Form, Item, Padded};
-
-/// First steps grow with this, and there are fewer second ones. At a day, a month of each takes about as much memory.
-pub(super) const MILESTONE_PERIODS: u64 = 24;
-
-/// Where the first step from `base` leads, if both are held. Every server with that chain chooses the same.
-pub(super) fn milestone(held: &BTreeMap<Period, Period>, base: Period) -> Option<Period> {
-    held.get(&base)?;
-    let due = Period(base.next().0.next_multiple_of(MILESTONE_PERIODS));
-    held.range(due..).next().map(|(period, _)| *period)
-}
+use super::{milestone, padded::split_signatures};
 
 impl Archive {
     /// What takes the place of the snapshot of `target` for a client that holds `held`, and reads two steps.

@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use lanternway_format::{Document, Period};
 
-use super::shared::DOCUMENTS_IN_MEMORY;
-use super::waiter::STALL;
 use super::{Archive, ArchiveError, parent_period};
+use super::{DOCUMENTS_IN_MEMORY, waiter::STALL};
 
 /// How long the write of a document that is served already may hold up the building of replies.
 const PATIENCE: Duration = Duration::from_secs(1);

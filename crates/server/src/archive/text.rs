@@ -10,15 +10,15 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use lanternway_format::Digest;
 
+use super::Archive;
 use super::waiter::Waiter;
-use super::{Archive, Content};
 
 /// Each block has a digest in memory, since a disk may give back other bytes than it was given.
 const BLOCK_BYTES: usize = 4096;
 
 /// A text that gives its true bytes, or none. One among the extensions of a host's reply is that reply's body.
 pub struct Text {
-    length: usize,
+    pub(crate) length: usize,
     /// `None` once it is discarded.
     store: Mutex<Option<Store>>,
     files: Arc<TextFiles>,
@@ -105,11 +105,6 @@ impl Text {
             Some(Store::Memory(ref bytes)) => bytes.len(),
             _ => 0,
         }
-    }
-
-    pub(crate) fn into_content(self: Arc<Self>) -> Content {
-        let all = 0..self.length;
-        Content::Text(self, all)
     }
 
     fn store(&self) -> MutexGuard<'_, Option<Store>> {

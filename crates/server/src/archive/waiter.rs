@@ -6,8 +6,6 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use super::shared::Job;
-
 /// A disk that takes this long over one read or write has stalled.
 pub(super) const STALL: Duration = Duration::from_secs(5);
 
@@ -129,3 +127,5 @@ async fn work_behind_a_long_queue_that_moves_is_not_given_up() {
     }
     assert_eq!(waiter.run_apart(|| 1).await, Some(1));
 }
+
+pub(super) type Job = Box<dyn FnOnce() + Send>;

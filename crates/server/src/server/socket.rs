@@ -17,8 +17,7 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead as _, AsyncWrite as _, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::carrier::Accepted;
-use super::progress::Progress;
+use super::{listener::Accepted, progress::Progress};
 use crate::Meter;
 
 const READ_BYTES: usize = 4096;

@@ -1,5 +1,7 @@
 //! A bad cache's datagrams: passed to and from the real cache, or answered falsely.
 
+mod pulls;
+
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -19,9 +21,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::kind::{BadCache, Misconduct};
-use super::pulls::{self, Transfer};
 use super::upstream::Upstream;
 use super::{Conduct, sealed};
+use pulls::Transfer;
 
 /// A client's port is forgotten after this much silence both ways.
 const IDLE: Duration = LEASE.saturating_mul(2);

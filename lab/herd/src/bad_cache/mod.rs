@@ -8,7 +8,6 @@ mod datagrams;
 mod front;
 mod kind;
 mod plain;
-mod pulls;
 mod sealed;
 mod upstream;
 

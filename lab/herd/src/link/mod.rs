@@ -25,13 +25,16 @@ mod traffic;
 mod translator;
 mod trunk;
 
-use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Instant;
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddrV4},
+};
 
 use anyhow::Context;
 use serde::Serialize;
@@ -56,6 +59,10 @@ const FRAME_BYTES: usize = 14;
 const FULL_PACKET_BYTES: u64 = (namespace::MTU_BYTES + FRAME_BYTES) as u64;
 /// The most threads that move packets.
 const MAX_THREADS: usize = 14;
+
+/// A run with a mirror has a network to itself, so this is always free.
+pub(crate) const MIRROR_ADDRESS: SocketAddrV4 =
+    SocketAddrV4::new(Ipv4Addr::new(127, 0, 0, 3), 8080);
 
 /// The shaped network. Dropping it cuts every client off.
 pub struct Link {

@@ -4,8 +4,7 @@
 //! holds every vote, takes no other part in the round, and keeps its lanes from each peer full by asking
 //! for things.
 
-use lanternway_format::{PublicKey, binary};
-use lanternway_merge::{Vote, VoteParts};
+use lanternway_format::PublicKey;
 use lanternway_protocol::{Message, Topic, message::Item};
 
 use crate::{
@@ -74,19 +73,4 @@ impl Behaviour for BulkyVote {
             }),
         )
     }
-}
-
-/// The same vote, with each column as long as it may be. A decoder passes over the padding.
-pub(crate) fn padded(content: &[u8], entries: usize) -> Option<Vec<u8>> {
-    const SKIPPABLE_FRAME: u32 = 0x184D_2A50;
-    let mut parts: VoteParts = binary::open(content).ok()?;
-    let most = Vote::most_column_bytes(entries + parts.uploads.len());
-    for column in &mut parts.columns {
-        let room = most.checked_sub(column.len() + 8)?;
-        let header = [SKIPPABLE_FRAME, room as u32].map(u32::to_le_bytes);
-        *column = [column, header.as_flattened(), &vec![0; room]]
-            .concat()
-            .into();
-    }
-    Some(binary::seal(&parts))
 }

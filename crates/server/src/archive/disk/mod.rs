@@ -7,10 +7,13 @@ mod bases;
 mod file;
 mod gaps;
 
-use std::fs::{self, File};
 use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+};
 
 use lanternway_codec::{DecodeError, decode_lean, decode_within, encode, encode_from, lean_part};
 use lanternway_files::Draft;
@@ -19,7 +22,7 @@ use lanternway_files::config::FileError;
 use lanternway_format::{AnyDocument, Digest, Network, Period, UnverifiedDocument, UnverifiedLean};
 use rustix::fs::{Mode, OFlags};
 
-use super::{ArchiveError, Index, parent_period};
+use super::{ArchiveError, parent_period};
 use bases::Base;
 use file::BaseId;
 
@@ -33,6 +36,16 @@ pub(super) struct Disk {
     network: Digest,
     /// Documents are mostly written and read in order, so the next needs the same base.
     last_base: Mutex<Option<Base>>,
+}
+
+/// What the folder holds at a start.
+#[derive(Default)]
+pub(super) struct Found {
+    /// Every period held, with its parent or zero.
+    pub parents: BTreeMap<Period, Period>,
+    /// The latest period whose file couldn't be read, and the latest whose file was set aside as damaged.
+    pub unreadable: Option<Period>,
+    pub damaged: Option<Period>,
 }
 
 impl Disk {
@@ -54,13 +67,13 @@ impl Disk {
         faults.find(|it| !is_passing(it)).map_or(Ok(()), Err)
     }
 
-    /// Also indexes the stored periods. Damaged and void files are set aside.
-    pub(super) fn open(folder: &Path, network: &Network) -> Result<(Self, Index), ArchiveError> {
+    /// Also finds the stored periods. Damaged and void files are set aside.
+    pub(super) fn open(folder: &Path, network: &Network) -> Result<(Self, Found), ArchiveError> {
         let disk = Self::at(folder, network);
         let failed = |error| FileError::new(folder, error);
         lanternway_files::create_dir(folder).map_err(failed)?;
         Draft::remove_all(folder);
-        let mut index = Index::default();
+        let mut found = Found::default();
         for path in disk.list().map_err(failed)? {
             if is_draft_of_earlier_release(name_of(&path)) {
                 remove_file(&path);
@@ -70,25 +83,24 @@ impl Disk {
                         tracing::info!("period {period} is void, so its document is set aside");
                         disk.set_aside(period);
                     }
-                    Ok(header) => drop(index.parents.insert(period, header.parent)),
+                    Ok(header) => drop(found.parents.insert(period, header.parent)),
                     Err(error @ ArchiveError::Damaged { .. }) => {
                         tracing::warn!("{error}");
                         disk.set_aside(period);
-                        index.damaged = index.damaged.max(Some(period));
+                        found.damaged = found.damaged.max(Some(period));
                     }
                     // It is fetched again, and that write replaces the file.
                     Err(error @ ArchiveError::File(_)) => {
                         tracing::warn!("{error}");
-                        index.unreadable = index.unreadable.max(Some(period));
+                        found.unreadable = found.unreadable.max(Some(period));
                     }
                     Err(error) => return Err(error),
                 }
             }
         }
-        let is_empty = index.parents.is_empty();
-        (index.parents).extend(disk.go_back_before_gap(network, is_empty)?);
-        index.read_doubt(folder);
-        Ok((disk, index))
+        let is_empty = found.parents.is_empty();
+        (found.parents).extend(disk.go_back_before_gap(network, is_empty)?);
+        Ok((disk, found))
     }
 
     /// Stores a document, if it can as a delta from the base of its `neighbour`. Blocks until it is durable.

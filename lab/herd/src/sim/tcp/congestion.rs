@@ -5,8 +5,6 @@
 
 use std::time::Duration;
 
-use super::end::SEGMENT_BYTES;
-
 /// The first window, which Linux sends without pacing.
 pub(super) const FIRST_SEGMENTS: usize = 10;
 const STARTUP_GAIN: f64 = 2.885;
@@ -22,6 +20,8 @@ const REMEMBERED_ROUNDS: usize = 10;
 const REMEMBERED_LEAST: Duration = Duration::from_secs(10);
 /// Added to the window, for acknowledgements that are bunched.
 const SPARE_SEGMENTS: f64 = 6.0;
+
+pub(super) const SEGMENT_BYTES: u64 = 1448;
 
 /// Rates are in segments a second.
 pub(super) struct Congestion {

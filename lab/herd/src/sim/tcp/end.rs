@@ -7,11 +7,10 @@ use std::ops::Range;
 use std::task::Waker;
 use std::time::Duration;
 
-use super::KERNEL_DELAY;
 use super::congestion::{Congestion, FIRST_SEGMENTS, Feedback, Mark};
+use super::{KERNEL_DELAY, congestion::SEGMENT_BYTES};
 use crate::link::TICK;
 
-pub(super) const SEGMENT_BYTES: u64 = 1448;
 /// After this many timeouts in a row the connection is given up.
 const MAX_TIMEOUTS: u32 = 8;
 /// The receiver's window at first. It grows with what has been read.

@@ -10,10 +10,8 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use lanternway_format::{LeanBody, LeanEntry, Network, Period, PublicKey};
 use lanternway_net::{Connecting, Endpoint, Transport};
 
-use crate::client::Shared;
-use crate::path_guards::MAX_TRIED;
-use crate::turns::Turns;
-use crate::{Client, Directory};
+use super::{Shared, turns::Turns};
+use crate::{Client, Directory, path_guards::MAX_TRIED};
 
 /// Opens the client's connections through the network. Give each a circuit that carries nothing else.
 pub trait Router: Send + Sync {

@@ -8,9 +8,11 @@ use lanternway_net::pull::{Pull, Run, Sender, Status, Token, Verdict};
 use lanternway_net::seal::{AnswerKind, PieceKey};
 use tokio::time::Instant;
 
-use super::datagrams::Session;
-use super::kind::{BadCache, Misconduct};
-use super::sealed;
+use super::Session;
+use crate::{
+    BadCache,
+    bad_cache::{kind::Misconduct, sealed},
+};
 
 /// A bad cache doesn't care whom it floods, so one token does for all.
 pub(super) const TOKEN: Token = [1; 8];

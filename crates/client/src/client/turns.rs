@@ -1,4 +1,4 @@
-//! Which guard runs the next [errand](crate::errand).
+//! Which guard runs the next [errand](crate::client::errand).
 //!
 //! An app may live for a single download, so all that outlasts one is stored.
 
@@ -6,28 +6,17 @@ use std::net::SocketAddr;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use lanternway_format::PublicKey;
 use lanternway_net::time::Instant;
-use serde::{Deserialize, Serialize};
 
-use crate::Client;
-use crate::path_guards::FIRST_GUARDS;
+use crate::{
+    Client,
+    path_guards::FIRST_GUARDS,
+    roster::{Roster, Runner},
+};
 
 /// A download that is cut off counts against its guards only if they have brought nothing for this long. That is
 /// time to ask several servers, and well within the 30 s that a phone gives an app.
 const MIN_STALL: Duration = Duration::from_secs(10);
-
-/// A guard's addresses, of which the first names it, and its key if that is known.
-pub(crate) type Runner = (Vec<SocketAddr>, Option<PublicKey>);
-
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Roster {
-    /// The stored guards' addresses that were within reach when `runners` were looked up.
-    as_of: Vec<SocketAddr>,
-    /// They are looked up once, or a cache could steer the errand by sending an expired list without the first few.
-    runners: Vec<Runner>,
-    passed_over: Vec<SocketAddr>,
-}
 
 #[derive(Default)]
 pub(crate) struct Turns(Mutex<State>);
@@ -106,6 +95,13 @@ impl Turns {
     }
 }
 
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let quiet_since = self.0.state().quiet_since;
+        (self.0).handle_end(quiet_since.is_some_and(|it| it.elapsed() >= MIN_STALL));
+    }
+}
+
 impl Client {
     /// It starts each save, and so comes before any expired list that an errand has brought. If it fails, the next
     /// save tries again.
@@ -129,12 +125,5 @@ impl Client {
         if store.is_some_and(|it| is_stale && it.save_roster(&roster).is_ok()) {
             turns.state().stored = Some(roster);
         }
-    }
-}
-
-impl Drop for Turn<'_> {
-    fn drop(&mut self) {
-        let quiet_since = self.0.state().quiet_since;
-        (self.0).handle_end(quiet_since.is_some_and(|it| it.elapsed() >= MIN_STALL));
     }
 }

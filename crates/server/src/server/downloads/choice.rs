@@ -5,11 +5,11 @@ use std::ops::RangeInclusive;
 use lanternway_format::Period;
 use lanternway_net::seal::{Ask, MAX_DIRECT_LAG};
 
-use super::downloads::Downloads;
+use super::Downloads;
 use crate::archive::Item;
 
 /// The bodies that `ask` is after, the best first. One to its goal may not get built, and then the usual one will do.
-pub(super) fn items(downloads: &Downloads, ask: &Ask) -> Vec<Item> {
+pub(in crate::server) fn items(downloads: &Downloads, ask: &Ask) -> Vec<Item> {
     let (archive, Some(usual)) = (&downloads.archive, usual(downloads, ask)) else {
         return Vec::new();
     };
@@ -29,7 +29,7 @@ pub(super) fn items(downloads: &Downloads, ask: &Ask) -> Vec<Item> {
 }
 
 /// The body for one who has no goal, if there is one.
-pub(super) fn usual(downloads: &Downloads, ask: &Ask) -> Option<Item> {
+pub(in crate::server) fn usual(downloads: &Downloads, ask: &Ask) -> Option<Item> {
     for_bucket(downloads, ask, |held| match ask.annex {
         0 => downloads.update(held, ask.form),
         target => downloads.archive.annex(Period(target), held),

@@ -18,12 +18,11 @@ use lanternway_net::wire;
 use rand::seq::SliceRandom as _;
 use tokio::time::Instant;
 
-use super::NO_STORE;
-use super::body::Paced;
-use super::downloads::Downloads;
-use super::precedence;
-use super::scheduler::Party;
-use crate::archive::{Content, Feed, Form, Item};
+use super::Downloads;
+use crate::{
+    archive::{Content, Feed, Form, Item},
+    server::{NO_STORE, body::Paced, precedence, scheduler::Party},
+};
 
 /// A server feeds as many at once as its link can within this time. Fewer would make the tree deep.
 const FEED_TIME: Duration = Duration::from_secs(3);

@@ -7,8 +7,7 @@ use lanternway_download::{
 use lanternway_format::{Period, Timestamp};
 use lanternway_net::time::instant_of;
 
-use super::Word;
-use crate::Client;
+use crate::{Client, time::Word};
 
 /// To a client that names this, every server answers only with its time. It tells nothing of the client.
 pub(crate) const LAST_PERIOD: Period = Period(u32::MAX as u64);

@@ -8,8 +8,7 @@ use lanternway_net::http::{self, StatusCode};
 use lanternway_net::time::Instant;
 use lanternway_net::{Endpoint, wire};
 
-use crate::Client;
-use crate::annex::next_to_end;
+use crate::{Client, annex::next_to_end};
 
 impl Client {
     /// The median of most authorities' signed times, asked for directly or `through` a server.

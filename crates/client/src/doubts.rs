@@ -2,37 +2,23 @@
 //!
 //! The witnesses are asked first. That spares the authorities in the usual case, which is a slow machine.
 
+mod inquiry;
+mod testimony;
+
 use std::time::Duration;
 
 use lanternway_download::{Offence, Outcome, Report};
 use lanternway_format::{LeanDocument, Period, Timestamp};
 use lanternway_net::time::{Instant, instant_of};
 
-use super::judge::DATE_TOLERANCE;
-use super::{Judge, Moment, WrongClock, words};
-use crate::{Client, Via};
+use crate::{
+    Client, Via, WrongClock,
+    time::{DATE_TOLERANCE, Judge, Moment, Settlement},
+};
+pub(crate) use inquiry::{LAST_PERIOD, Nothing, words};
 
 /// How soon the witnesses are asked again, if none answered.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
-
-/// Keeps liars from sending the client to either more than once a period.
-#[derive(Default)]
-pub(crate) struct Doubts {
-    /// Until then the witnesses aren't asked again.
-    next_poll: Option<Instant>,
-    settlement: Option<Settlement>,
-}
-
-/// The last time that the authorities were asked.
-#[derive(Clone, Copy)]
-struct Settlement {
-    at: Instant,
-    /// What they said, if enough answered.
-    time: Option<Timestamp>,
-    /// Whether they may be asked once more within the period. A program may correct its clock by their
-    /// word, and only then can the client give up its list. No liar can bring that about.
-    may_repeat: bool,
-}
 
 impl Client {
     /// It reads the clock anew, since any wait may outlast an outage or a sleep.

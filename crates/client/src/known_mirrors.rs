@@ -1,0 +1,84 @@
+//! Which mirrors a client knows, in what order it asks them, and what it has told them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lanternway_format::{DocumentId, Period};
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::Mirror;
+
+#[derive(Default)]
+pub(crate) struct Mirrors {
+    /// The program's, which are asked before any server.
+    pub named: Vec<Mirror>,
+    /// Those of them that were named as servers, and [turned out to be mirrors](guess).
+    pub guessed: Vec<Mirror>,
+    /// The network file's and the newest list's, which are asked when no server is reached.
+    spare: Vec<Mirror>,
+    /// Whether no server has answered since a mirror last had to stand in.
+    pub are_servers_blocked: bool,
+    pub bucket: Option<Bucket>,
+    /// The last list that came from a mirror to a request that named no base.
+    pub first_list: Option<DocumentId>,
+    /// The last list that each has given from a snapshot.
+    pub given: BTreeMap<Mirror, Period>,
+    /// How far a [slow clock](slow_clock) is still behind their `Date`. The next list is fetched so much sooner.
+    pub lag: Duration,
+}
+
+impl Mirrors {
+    pub fn new(named: Vec<Mirror>) -> Self {
+        Self {
+            named: distinct(named),
+            ..Self::default()
+        }
+    }
+
+    /// Takes these as the spare ones. Those that it has keep their order, so it stays with one that works.
+    pub fn set_spare(&mut self, mut spare: Vec<Mirror>) {
+        self.spare.retain(|it| spare.contains(it));
+        spare.shuffle(&mut crate::random::rng());
+        self.spare = distinct([std::mem::take(&mut self.spare), spare].concat());
+    }
+
+    pub fn spare(&self) -> Vec<Mirror> {
+        Vec::from_iter(
+            self.spare
+                .iter()
+                .filter(|it| !self.named.contains(it))
+                .cloned(),
+        )
+    }
+
+    /// Those to ask for an annex before the servers, and those to ask only if no server gives it.
+    pub fn for_annex(&self) -> [Vec<Mirror>; 2] {
+        match self.are_servers_blocked {
+            true => [[self.named.clone(), self.spare()].concat(), Vec::new()],
+            false => [self.named.clone(), self.spare()],
+        }
+    }
+
+    /// The client keeps to a mirror that works, so that few see it.
+    pub(crate) fn prefer(&mut self, mirror: &Mirror) {
+        for mirrors in [&mut self.named, &mut self.spare] {
+            mirrors.sort_by_key(|it| it != mirror);
+        }
+    }
+}
+
+/// A mirror that is named twice must not be its own second source.
+pub(crate) fn distinct(mut mirrors: Vec<Mirror>) -> Vec<Mirror> {
+    let mut seen = std::collections::BTreeSet::new();
+    mirrors.retain(|it| seen.insert(it.clone()));
+    mirrors
+}
+
+/// A base stays in the bucket of its first request. Otherwise a mirror that withheld lists would see in which period
+/// the client crossed a bucket's edge, and so learn the period held.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Bucket {
+    pub base: DocumentId,
+    /// `None` once a mirror's deltas have failed. The client then asks as a new one does.
+    pub floor: Option<Period>,
+}

@@ -1,0 +1,175 @@
+//! The thread that builds an archive's replies.
+
+use std::sync::{Arc, mpsc::Receiver};
+
+use lanternway_codec::{encode_annex, encode_from, encode_map, encode_with_lean};
+use lanternway_format::{Form as Asked, Period, UnverifiedDocument, UnverifiedLean, parts::Map};
+
+use super::{
+    bygone::Reuse,
+    replies::{Finished, Form, Item},
+    shared::Shared,
+    waiter::{Job, STALL},
+};
+
+/// Does an archive's blocking work.
+pub struct Worker {
+    pub(super) shared: Arc<Shared>,
+    pub(super) queue: Receiver<Option<Job>>,
+}
+
+impl Worker {
+    /// Does all that has been asked for so far.
+    pub fn catch_up(&self) {
+        self.catch_up_while(|| true);
+    }
+
+    /// The same, but it asks before each build, and leaves the rest for later once it may not.
+    pub fn catch_up_while(&self, may_build: impl FnMut() -> bool) {
+        self.shared.work_until_idle(None, &self.queue, may_build);
+    }
+
+    pub(super) fn work_until_dropped(&self) {
+        while let Ok(job) = self.queue.recv() {
+            self.shared.work_until_idle(job, &self.queue, || true);
+        }
+    }
+}
+
+impl Shared {
+    /// Takes all waiting jobs and one build in turn, so that neither can starve the other. A job whose
+    /// caller has gone costs nothing, so strangers who hang up can't put builds before the follower's.
+    fn work_until_idle(
+        self: &Arc<Self>,
+        first: Option<Job>,
+        queue: &Receiver<Option<Job>>,
+        mut may_build: impl FnMut() -> bool,
+    ) {
+        let mut jobs = Vec::from_iter(first);
+        loop {
+            jobs.into_iter().for_each(|job| job());
+            if self.texts.has_spent() && self.writer.behind().is_none() {
+                let files = self.texts.clone();
+                self.writer.run(STALL, move || files.close_spent());
+            }
+            let is_held = self.index().replies.has_work() && !may_build();
+            let item = (!is_held).then(|| self.index().replies.next_to_build());
+            if let Some(item) = item.flatten() {
+                // Slow downloads ask for replaced snapshots, which are so built at most once a period.
+                self.drop_replies_but(Form::is_snapshot);
+                self.build(item);
+            }
+            jobs = queue.try_iter().flatten().collect();
+            if jobs.is_empty() && (is_held || !self.index().replies.has_work()) {
+                break;
+            }
+        }
+    }
+
+    pub(super) fn build(self: &Arc<Self>, item: Item) {
+        let read = |period| self.read(period);
+        let whole = |base: Option<Period>| match base {
+            Some(base) => read(base).map(Some),
+            None => Some(None),
+        };
+        let finished = || {
+            let target = || read(item.target);
+            let bytes = match item.form {
+                Form::Text | Form::AnnexText => return Some(self.text(item, &target()?)),
+                Form::Snapshot | Form::DeltaFrom(_) => {
+                    self.build_list(item.form.clients_base(), &target()?)?
+                }
+                Form::MapSnapshot | Form::MapDeltaFrom(_) => {
+                    self.build_map(item.form.clients_base(), item.target)?
+                }
+                Form::Steps(base, asked) => {
+                    return self.build_steps(base, item.target, asked, |last| self.obtain(last));
+                }
+                Form::FirstStep(base, asked) => self.build_first_step(base, item.target, asked)?,
+                Form::WholeFrom(base) => encode_from(whole(base)?.as_ref(), &target()?),
+                Form::AnnexFrom(base) => {
+                    let body = whole(base)?.map(|base| base.unverified_body().clone());
+                    encode_annex(body.as_deref(), &target()?)
+                }
+            };
+            Some(Finished::new(item.target, bytes.into_boxed_slice().into()))
+        };
+        self.finish(item, finished());
+    }
+
+    fn build_list(
+        self: &Arc<Self>,
+        base: Option<Period>,
+        target: &UnverifiedDocument,
+    ) -> Option<Vec<u8>> {
+        let (lean, _) = self.read_lean(target.period())?;
+        let base = match base {
+            Some(base) => Some(self.read_lean(base)?),
+            None => None,
+        };
+        let base = base.as_ref().map(|(body, digest)| (&**body, *digest));
+        Some(encode_with_lean(base, &lean, target))
+    }
+
+    /// The delta of `target`'s map from that of `base`, or without one its snapshot.
+    pub(super) fn build_map(
+        self: &Arc<Self>,
+        base: Option<Period>,
+        target: Period,
+    ) -> Option<Vec<u8>> {
+        let map = self.map(target)?;
+        let Some(base) = base else {
+            return Some(encode_map(None, &map));
+        };
+        let (list, digest) = self.read_lean(base)?;
+        Some(encode_map(Some((&Map::of(&list), digest)), &map))
+    }
+
+    fn map(self: &Arc<Self>, period: Period) -> Option<UnverifiedLean> {
+        if let Some(map) = self.index().maps.0.get(&period)? {
+            return Some(map.clone());
+        }
+        let map = self.read(period)?.to_lean().to_map();
+        match map {
+            Some(_) => self.index().maps.0.insert(period, map.clone()),
+            // Its `parts` line is false, so clients that ask again get the list.
+            None => self.index().maps.0.remove(&period),
+        };
+        map
+    }
+
+    pub(super) fn build_bygone(
+        self: &Arc<Self>,
+        item: Item,
+        reuse: Reuse,
+    ) -> Option<Arc<Finished>> {
+        if let Some(finished) = self.index().bygone.known(item, reuse) {
+            return Some(finished);
+        }
+        let fresh = match item.form {
+            Form::Steps(base, asked) => self.build_steps(base, item.target, asked, |last| {
+                self.build_bygone(last, reuse)
+            })?,
+            form => {
+                let target = self.old_target(item.target)?;
+                let asked = match form {
+                    Form::MapSnapshot | Form::MapDeltaFrom(_) if !target.proves_keys() => {
+                        return None;
+                    }
+                    Form::MapSnapshot | Form::MapDeltaFrom(_) => Asked::Map,
+                    _ => Asked::List,
+                };
+                let base = match form.clients_base() {
+                    Some(base) => Some(self.read_lean(base)?),
+                    None => None,
+                };
+                let base = base.as_ref().map(|(body, digest)| (&**body, *digest));
+                let bytes = target.delta_from(base, asked)?;
+                let bytes = self.index().bygone.count(bytes)?;
+                Finished::new(item.target, bytes)
+            }
+        };
+        let built = &mut self.index().bygone.built;
+        Some(built.entry(item).or_insert(fresh).clone())
+    }
+}
