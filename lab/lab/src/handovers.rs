@@ -20,19 +20,24 @@ pub fn approved(stage: &Stage, kind: &Kind, round: u32) -> anyhow::Result<Option
         seat,
         starts,
         epoch,
+        vacant,
     } = kind
     else {
         return Ok(None);
     };
     let founders = stage.network.founders();
+    let place = Seat(seat as u8 - 1);
     let mut ranked = RankedHandover {
         handover: Handover {
             epoch: Epoch(epoch),
             from: stage.period(starts),
-            seat: Seat(seat as u8 - 1),
-            member: Member {
-                identity: newcomer(stage, seat - 1).public(),
-                ..founders.members()[seat - 1].clone()
+            seat: place,
+            member: match vacant {
+                true => Member::vacancy(place),
+                false => Member {
+                    identity: newcomer(stage, seat - 1).public(),
+                    ..founders.members()[seat - 1].clone()
+                },
             },
             approvals: Vec::new(),
         },

@@ -92,6 +92,9 @@ pub enum Kind {
         starts: u32,
         #[serde(default = "first_epoch")]
         epoch: u32,
+        /// The seat goes to nobody.
+        #[serde(default)]
+        vacant: bool,
     },
     /// The authority stops for good, and the newcomer to its seat starts on its host.
     TakeOver {},

@@ -460,6 +460,7 @@ fn describe(stage: &Stage, episode: &Episode) -> Event {
             seat,
             starts,
             epoch,
+            ..
         } => (
             "hand-over",
             json!({ "seat": Role::Authority(seat - 1).name(), "starts": stage.period(*starts), "epoch": epoch }),

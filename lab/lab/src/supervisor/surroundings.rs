@@ -319,7 +319,7 @@ impl Surroundings {
         })?;
         for ranked in handovers::chain(&self.stage)? {
             keyring.add_handover(&self.stage.network, &ranked)?;
-            if ranked.handover.seat.index() == seat {
+            if ranked.handover.member.identity == identity.public() {
                 return Ok(());
             }
         }
