@@ -60,6 +60,7 @@ def main() -> int:
     parser.add_argument("scenarios", nargs="*", type=Path)
     parser.add_argument("--out", type=Path, required=True, help="a new folder")
     parser.add_argument("--draw", type=int, default=0, metavar="N", help="also run N scenarios drawn by lot")
+    parser.add_argument("--vacancy", action="store_true", help="the drawn ones have liars beside a vacant seat")
     parser.add_argument("--seed", type=int, help="for the named scenarios, and the first drawn one")
     parser.add_argument("--jobs", type=int, default=4, help="how many run at once; each needs about a core")
     parser.add_argument("--keep", action="store_true", help="also keep the folders of those that pass")
@@ -72,7 +73,7 @@ def main() -> int:
     first = arguments.seed or 1
     for seed in range(first, first + arguments.draw):
         scenario = arguments.out / f"drawn-{seed}.toml"
-        scenario.write_text(draw(seed))
+        scenario.write_text(draw(seed, arguments.vacancy))
         runs.append((scenario, seed))
     runs.sort(key=lambda job: length_ms(job[0]), reverse=True)
     with ThreadPoolExecutor(arguments.jobs) as pool:

@@ -19,6 +19,8 @@ MISHAPS = """kill kill restart reboot pause pause old-disk empty-disk full-disk 
     delay throttle clock renew-key""".split()
 CUT = 7 / 12
 WORST_SEEDS = 10_000
+# The periods from which a seat is vacant, and held again.
+VACATED, FILLED = 4, 12
 
 Table = dict[str, object]
 
@@ -85,12 +87,35 @@ def leader_faults(lot: random.Random, seats: list[int]) -> list[Table]:
     return [*faults, {"kind": kind, "authorities": [victim], "at": at}]
 
 
-def draw(seed: int) -> str:
-    """From `WORST_SEEDS` on, the run is short, and its faulty authorities lead the first views."""
+def vacancy_faults(lot: random.Random) -> list[Table]:
+    """Two lie throughout, while a seat is vacated and then filled. In between, all honest ones are needed."""
+    seat, *others = lot.sample(AUTHORITIES, len(AUTHORITIES))
+    liars, honest = others[:2], others[2:]
+    handover: Table = {"kind": "hand-over", "authorities": honest, "seat": seat}
+    faults: list[Table] = [
+        handover | {"period": 1, "starts": VACATED, "vacant": True},
+        {"period": f"{VACATED + 1}-{FILLED - 1}", "kind": "kill", "authorities": [seat]},
+        handover | {"period": FILLED - 3, "starts": FILLED, "epoch": 2},
+        {"period": FILLED, "kind": "take-over", "authorities": [seat]},
+    ]
+    for period in range(1, FILLED + 2):
+        lies = lot.sample(
+            [*LIES, *["straddled-handover", "rival-handover", "kept-uploads"] * 2], lot.randint(1, 3)
+        )
+        faults += [
+            {"period": period, "kind": "lie", "how": how, "authorities": liars} for how in sorted(set(lies))
+        ]
+        victims = lot.sample(honest, lot.choice([0, 0, 1, 2]))
+        faults += [{"period": period, **mishap(lot, period, victim)} for victim in victims]
+    return faults
+
+
+def draw(seed: int, vacancy: bool = False) -> str:
+    """From `WORST_SEEDS` on, a run without a vacancy is short, and its faulty authorities lead first."""
     lot = random.Random(seed)
     liars = lot.sample(AUTHORITIES, lot.choice([0, 1, 2, 2]))
     history = lot.randint(2, 12)
-    periods = PERIODS if seed < WORST_SEEDS else 3
+    periods = FILLED + 2 if vacancy else PERIODS if seed < WORST_SEEDS else 3
     run: Table = {
         "seed": seed,
         "period": f"{PERIOD_SECONDS}s",
@@ -116,7 +141,8 @@ def draw(seed: int) -> str:
     # The run's first period is number history + 2 mod 9, and period p is led by seat p mod 9.
     seats = lot.sample([(history + 2 + view) % 9 + 1 for view in range(3)], 3) if seed >= WORST_SEEDS else []
     # The last period is calm, so that the uploads of the one before fall due.
-    for period in range(1, periods):
+    tables += [("[[fault]]", fault) for fault in vacancy_faults(lot)] if vacancy else []
+    for period in range(1, 1 if vacancy else periods):
         faults = leader_faults(lot, seats) if seats else period_faults(lot, period, liars)
         tables += [("[[fault]]", {"period": period, **fault}) for fault in faults]
     return "\n".join(
@@ -126,4 +152,4 @@ def draw(seed: int) -> str:
 
 
 if __name__ == "__main__":
-    print(draw(int(sys.argv[1])))
+    print(draw(int(sys.argv[1]), "--vacancy" in sys.argv))
