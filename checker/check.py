@@ -7,15 +7,18 @@ from pathlib import Path
 
 from judge import judge_history
 from judge.history import HistoryError
+from trials.record import EVENTS_FILE
+from trials.verdicts import judge_trial
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Example: check.py /tmp/run/history")
-    parser.add_argument("history", type=Path, help="the folder that holds run.json")
+    parser.add_argument("history", type=Path, help="the folder that holds run.json, or a trial's record")
     parser.add_argument("--json", action="store_true", help="print one JSON object")
     arguments = parser.parse_args()
     try:
-        report = judge_history(arguments.history)
+        is_trial = (arguments.history / EVENTS_FILE).exists()
+        report = (judge_trial if is_trial else judge_history)(arguments.history)
     except HistoryError as error:
         print(f"error: {error}", file=sys.stderr)
         if arguments.json:

@@ -12,7 +12,8 @@ faults=(checker/scenarios/*.toml scenarios/{all-stopped,bad-caches,bad-follower,
     scenarios/{throttled-to-a-trickle,throttled-with-a-burst,upgrade,upgrade-liars,upload-storm,wrong-clocks}.toml
     scenarios/admission/{full-list,honest-operators,squatters,unmeasured-weight}.toml)
 # These are busy throughout, and would starve the others.
-loads=(scenarios/{flood,throwaway-retirements}.toml scenarios/admission/{bought-bytes,bought-capacity,oversized-list}.toml)
+loads=(scenarios/{flood,overloaded-caches,throwaway-retirements}.toml
+    scenarios/admission/{bought-bytes,bought-capacity,oversized-list}.toml)
 
 failed=0
 step() { "${@:2}" >"$out/$1.txt" 2>&1; }
@@ -26,10 +27,17 @@ step loads python3 checker/campaign.py --out "$out/loads" --jobs $((jobs / 8 + 1
 first=$!
 step outside python3 -m pytest checker/outside -q -ra -n $((jobs / 2 + 1)) --basetemp "$out/outside" &
 await $first $!
+step vacancies python3 checker/campaign.py --out "$out/vacancies" --jobs 4 --seed "$seed" --draw 8 --vacancy &
+started=($!)
+for trial in keys caches streams; do
+    step "$trial" python3 checker/trial.py target/release/lanternway "$trial" --seed "$seed" --out "$out/$trial" &
+    started+=($!)
+done
+await "${started[@]}"
 
 grep -hE '^FAILED |^ERROR |^SKIPPED |: FAIL|^    ! ' "$out"/*.txt
-for part in faults leaders loads outside; do echo "$part: $(tail -n 1 "$out/$part.txt")"; done
-tail -qn 1 "$out"/{faults,leaders,loads}.txt | tr -d , |
+for part in faults leaders loads vacancies keys caches streams outside; do echo "$part: $(tail -n 1 "$out/$part.txt")"; done
+tail -qn 1 "$out"/{faults,leaders,loads,vacancies}.txt | tr -d , |
     awk '{ r += $1; p += $3; u += $6; c += $8; f += $10 }
         END { print "in all: " r " runs, " p " periods due, " u " receipts, " c " refreshes, " f " failed" }'
 exit $failed

@@ -9,33 +9,13 @@ import os
 import re
 import shutil
 import signal
-from pathlib import Path
 
+from rig.disks import Snapshot
 from rig.network import Network
 from rig.operators import FOUNDERS, NETWORK, WITNESS, Operators, agent
 from rig.processes import Processes
 from rig.product import release, succeed
 from rig.script import arguments, begin, broken, verdict, wait
-
-
-class Snapshot:
-    """A folder as it is now. Hard links keep each file's inode and birth time, as a disk's snapshot does."""
-
-    def __init__(self, folder: str) -> None:
-        self._folder = folder
-        shutil.copytree(folder, f"{folder}.snapshot", copy_function=os.link)
-        self._contents = {path: path.read_bytes() for path in Path(folder).rglob("*") if path.is_file()}
-
-    def boot(self) -> None:
-        shutil.rmtree(self._folder)
-        os.rename(f"{self._folder}.snapshot", self._folder)
-        for path, content in self._contents.items():
-            if path.read_bytes() != content:
-                path.write_bytes(content)
-            if "user.lanternway.spent" in os.listxattr(path):
-                os.removexattr(path, "user.lanternway.spent")
-        shutil.rmtree(f"{self._folder}/run")
-
 
 parser = arguments(__doc__)
 parser.add_argument("--away", type=int, default=14, help="for how many documents the holders are down")

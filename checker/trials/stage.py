@@ -1,0 +1,212 @@
+"""A trial's servers, the faults that it gives them, and the threads that load and watch them."""
+
+import json
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from http.client import HTTPException
+from pathlib import Path
+from typing import Any
+
+from judge.network import Network, read_network
+from rig import nodes
+from rig.processes import Processes
+from rig.product import program
+from rig.waiting import now_ms, poll
+from rig.web import ask, ask_tag
+
+from .record import Answer, Crash, Fault, Fetch, Recorder, Stall
+
+WATCH_EVERY_S = 0.3
+# Longer than a recovery of 10 s and the rounds that a restart sits out.
+STALL_PERIODS = 8
+# A download may take ten minutes, and then ends by itself.
+COMMAND_LIMIT_S = 660
+
+
+@dataclass
+class Server:
+    url: str
+    command: list[str]
+    data_dir: Path
+
+
+class Stage:
+    def __init__(self, recorder: Recorder, seed: int, seconds: float) -> None:
+        self.recorder, self._seed, self._seconds = recorder, seed, seconds
+        self.processes = Processes()
+        self.servers: dict[str, Server] = {}
+        self.network_file = Path("network.toml")
+        self.network: Network
+        self._load: list[threading.Thread] = []
+        self._end = float("inf")
+        self._newest = 0
+
+    def lot(self, purpose: str) -> random.Random:
+        return random.Random(f"{self._seed} {purpose}")
+
+    def adopt(self, options: str, listed: Sequence[str] = ()) -> None:
+        """Has `up` found a network and play its relays. Takes its servers over, and names them by role."""
+        started = nodes.up(self.processes, *options.split(), "--clients", 0)
+        self.network_file = Path("net/network.toml").resolve()
+        self.network = read_network(self.network_file)
+        poll(lambda: self.network.period_at(now_ms()) > 1, 60 + self.network.period_ms / 1000)
+        for node in (it for it in started if it.role in ("authority", "cache")):
+            is_fallback = f'"{node.url}"' in self.network_file.read_text()
+            role = "fallback" if is_fallback else "listed" if node.name in listed else "cache"
+            node.kill()
+            self.add(node.name.replace("cache", role), Server(node.url, node.command, Path(node.data_dir)))
+
+    def add(self, name: str, server: Server) -> None:
+        self.servers[name] = server
+        self.start(name)
+        threading.Thread(target=self._watch, args=(name,), daemon=True).start()
+
+    def named(self, *starts: str) -> list[str]:
+        return [name for name in self.servers if name.startswith(starts)]
+
+    def start(self, *names: str, env: Mapping[str, str] | None = None) -> None:
+        for name in names:
+            self.processes.spawn(name, self.servers[name].command, env)
+
+    def kill(self, *names: str) -> None:
+        self._note_crashes(names)
+        self.processes.stop(*names, how=signal.SIGKILL)
+
+    @contextmanager
+    def failing(self, names: Sequence[str], kind: str) -> Iterator[None]:
+        """These are paused meanwhile. With any other kind they are dead, and `empty-disk` takes their data."""
+        began_ms = now_ms()
+        for name in names:
+            self.processes.send(name, signal.SIGSTOP) if kind == "pause" else self.kill(name)
+            if kind == "empty-disk":
+                shutil.rmtree(self.servers[name].data_dir, ignore_errors=True)
+        yield
+        for name in names:
+            self.recorder.add(Fault(node=name, began_ms=began_ms, ended_ms=now_ms(), kind=kind))
+            self.processes.send(name, signal.SIGCONT) if kind == "pause" else self.start(name)
+
+    def fail(self, plan: Sequence[tuple[str, str, float, float]]) -> None:
+        """Each row has a server, a kind of fault, and the seconds until it begins and for which it lasts."""
+
+        def play(name: str, kind: str, delay_s: float, length_s: float) -> None:
+            time.sleep(delay_s)
+            with self.failing([name], kind):
+                time.sleep(length_s)
+
+        with ThreadPoolExecutor(len(plan)) as pool:
+            list(pool.map(lambda row: play(*row), plan))
+
+    def await_lists(self, count: int) -> None:
+        """Until this many more have been in use."""
+        for _ in range(count):
+            began_ms, before = now_ms(), self._newest
+            if not poll(lambda: self._newest != before, STALL_PERIODS * self.network.period_ms / 1000):  # noqa: B023
+                self.recorder.add(Stall(node="all", began_ms=began_ms, ended_ms=now_ms()))
+                return
+
+    def await_service(self, names: Sequence[str], limit_s: float) -> None:
+        deadline = time.monotonic() + limit_s
+        for url in (self.servers[name].url + "/v1/document" for name in names):
+            poll(lambda: ask_tag(url)[0] == 200, deadline - time.monotonic(), WATCH_EVERY_S)  # noqa: B023
+        time.sleep(3 * WATCH_EVERY_S)
+
+    def begin(self, *load: Callable[[], None]) -> None:
+        """Each of these runs in a thread, and should return once the trial is over."""
+        self._end = time.monotonic() + self._seconds
+        self._load = [threading.Thread(target=it) for it in load]
+        for thread in self._load:
+            thread.start()
+
+    def is_over(self) -> bool:
+        return time.monotonic() > self._end
+
+    def finish(self) -> None:
+        for thread in self._load:
+            thread.join()
+        self.await_lists(3)
+        self._note_crashes(list(self.servers))
+        for period in range(1, self.network.period_at(now_ms()) + 1):
+            for name in self.lot(f"asked for {period}").sample(sorted(self.servers), 3):
+                self.read(name, period)
+        shutil.copy(self.network_file, self.recorder.folder / "network.toml")
+
+    def read(self, name: str, period: int | None = None) -> int:
+        """Records a server's list, and keeps that list's annex. Returns the status."""
+        url, began_ms = self.servers[name].url, now_ms()
+        status, text = whole(url + ("/v1/document" if period is None else f"/v1/document/{period}"))
+        file = self.recorder.keep(text) if status == 200 else None
+        self.recorder.add(
+            Answer(node=name, began_ms=began_ms, ended_ms=now_ms(), status=status, file=file, asked=period)
+        )
+        if file and name in self.network.names:
+            its = int(text.split(b"\nperiod ", 1)[1].split(None, 1)[0])
+            self._newest = (
+                its if its > self._newest or self._newest > self.network.period_at(now_ms()) else self._newest
+            )
+            self.recorder.keep(whole(f"{url}/v1/annex/{its}")[1])
+        return status
+
+    def run(
+        self,
+        words: Sequence[object],
+        prefix: Sequence[str] = (),
+        env: Mapping[str, str] | None = None,
+        meddle: Callable[[subprocess.Popen[bytes]], None] = lambda _: None,
+    ) -> tuple[int | None, dict[str, Any]]:
+        """A command's exit code and its JSON. One that `meddle` kills has neither."""
+        command = [*prefix, program(), *map(str, words), "--network", str(self.network_file), "--json"]
+        with (
+            open("commands.log", "ab") as log,
+            subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, env=env) as process,
+        ):
+            meddle(process)
+            output = process.communicate(timeout=COMMAND_LIMIT_S)[0]
+        return (
+            (None, {})
+            if process.returncode == -signal.SIGKILL
+            else (process.returncode, json.loads(output or "{}"))
+        )
+
+    def fetch(self, client: str, *words: str, **how: Any) -> Fetch:  # noqa: ANN401
+        """Runs it in the client's folder. The caller records it."""
+        state, out, began_ms = Path("clients", client), Path("clients", f"{client}.txt"), now_ms()
+        is_cold, resumes = not out.exists(), (state / "partial").exists()
+        code, said = self.run(["fetch", "--state", state, "--out", out, *words], **how)
+        return Fetch(
+            node=client,
+            began_ms=began_ms,
+            ended_ms=now_ms(),
+            code=code,
+            file=self.recorder.keep(out.read_bytes()) if out.exists() else None,
+            is_cold=is_cold,
+            resumes=resumes,
+            **{key: said.get(key) for key in ("digest", "via", "error")},
+        )
+
+    def _watch(self, name: str) -> None:
+        last = None
+        while True:
+            answer = *ask_tag(self.servers[name].url + "/v1/document"), self.processes.process(name).pid
+            if answer != last and answer[0] in (200, 404) and self.read(name) == answer[0]:
+                last = answer
+            time.sleep(WATCH_EVERY_S)
+
+    def _note_crashes(self, names: Sequence[str]) -> None:
+        for name in filter(self.processes.has_exited, names):
+            self.recorder.add(Crash(node=name, began_ms=now_ms(), ended_ms=now_ms()))
+
+
+def whole(url: str) -> tuple[int, bytes]:
+    """A reply that a kill cuts short counts as none."""
+    try:
+        return ask(url)
+    except HTTPException:
+        return 0, b""
