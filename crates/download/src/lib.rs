@@ -19,9 +19,12 @@ mod guards;
 pub mod machine;
 pub mod pace;
 mod policy;
+mod prefix;
 pub mod random;
 mod report;
+mod sending;
 mod size_limit;
+mod watches;
 
 use std::time::Duration;
 
@@ -30,12 +33,13 @@ use lanternway_format::{Form, Period};
 use lanternway_net::seal::Hint;
 
 pub use self::caches::{Caches, Server};
-pub use self::driver::{MirrorVisit, Watches, run, run_observed};
+pub use self::driver::{MirrorVisit, run, run_observed};
 pub use self::guards::Guards;
 pub use self::machine::{Goal, Prefix};
 pub use self::policy::Policy;
 pub use self::report::{Fault, Offence, OtherBase, Outcome, Rejection, Report, ServerTime, Way};
 pub use self::size_limit::{Outsized, SizeLimit};
+pub use self::watches::Watches;
 
 /// What to download, and from where.
 #[derive(Clone, Copy, Debug)]

@@ -10,10 +10,12 @@ use lanternway_net::pull::FirstFlight;
 use lanternway_net::seal::{self, AnswerKind, Ask, SealError};
 use lanternway_net::time::{Instant, sleep_until};
 
-use super::datagram::{send, send_unless_full, unreachable};
 use super::{Order, Orders, Outbox};
-use crate::Offence;
 use crate::machine::{Answer, Event};
+use crate::{
+    Offence,
+    sending::{send, send_unless_full, unreachable},
+};
 
 /// A server's queue may put this long between two parts of a reply.
 const PAUSE_BETWEEN_PARTS: Duration = Duration::from_millis(40);

@@ -1,19 +1,20 @@
 //! Questions by datagram. Each link has a socket of its own, so no port ties two together.
 
-use std::io;
-use std::task::{Context, Waker};
 use std::time::Duration;
 
 use lanternway_net::datagram::Exchange;
-use lanternway_net::http::HttpError;
 use lanternway_net::seal::{AnswerKind, Ask, SealError};
 use lanternway_net::{Datagrams, Transport, race};
 
 use super::asker::Asker;
 use super::carrier::{Carrier, Pull, Route};
-use super::{Order, Orders, Watches};
-use crate::machine::{Event, Subject};
+use super::{Order, Orders};
 use crate::{Offence, Policy, Server};
+use crate::{
+    Watches,
+    machine::{Event, Subject},
+    sending::unreachable,
+};
 
 /// Asks a question. If that describes a long body, the link goes on to carry it.
 pub(super) async fn exchange(
@@ -111,18 +112,4 @@ async fn open(transport: &dyn Transport, server: &Server) -> Result<Box<dyn Data
     // The next address is tried only after the full patience, which is longer than the delay between one
     // name's addresses. Otherwise a distant client would ask at both, and be sent every reply twice.
     race::datagrams(sockets, Policy::DIRECT.patience).map_err(unreachable)
-}
-
-pub(super) async fn send(socket: &dyn Datagrams, datagram: &[u8]) -> Result<(), Offence> {
-    socket.send(datagram).await.map(drop).map_err(unreachable)
-}
-
-/// For a last word as a link is dropped.
-pub(super) fn send_unless_full(socket: &dyn Datagrams, datagram: &[u8]) {
-    let context = &mut Context::from_waker(Waker::noop());
-    let _may_be_lost = socket.send(datagram).as_mut().poll(context);
-}
-
-pub(super) fn unreachable(error: io::Error) -> Offence {
-    HttpError::Connect(error).into()
 }

@@ -10,13 +10,13 @@ use http::StatusCode;
 use http::header::CONTENT_TYPE;
 use lanternway_format::{Introduction, PublicKey};
 use lanternway_net::datagram::MAX_LINE_WAIT;
-use lanternway_net::http::{self as client, HttpError, Pipeline};
-use lanternway_net::seal::{self, AnswerKind, Extent, Question, ReplyReader, SealError};
+use lanternway_net::http::{HttpError, Pipeline};
+use lanternway_net::seal::{self, AnswerKind, Extent, ReplyReader, SealError};
 use lanternway_net::time::Instant;
-use lanternway_net::{Stream, race, wire};
+use lanternway_net::{Stream, wire};
 use tokio::io::AsyncReadExt;
 
-use super::carrier::{Carrier, Flow, Route};
+use super::carrier::{Carrier, Flow, Route, connect, post};
 use super::{Order, Orders, Outbox, plain, portal};
 use crate::Offence;
 use crate::machine::{Answer, Event, Request, Subject};
@@ -72,24 +72,6 @@ async fn open(route: &Route<'_>) -> Result<Box<dyn Stream>, Offence> {
         route.outbox.tell(Event::Connected);
     }
     Ok(stream)
-}
-
-pub(super) async fn connect(route: &Route<'_>) -> Result<Box<dyn Stream>, Offence> {
-    let endpoints: Vec<_> = super::endpoints(&route.server).collect();
-    let connect = |index| route.transport.connect(&endpoints[index]);
-    let attempts = (0..endpoints.len()).map(connect);
-    let connected = race::first(attempts, route.policy.patience).await;
-    Ok(connected.map_err(HttpError::Connect)?)
-}
-
-/// The request for a sealed question. If it `waits`, it joins a line instead of being refused.
-pub(super) fn post(question: &Question, waits: bool) -> http::Request<Bytes> {
-    let mut request = client::post(wire::SEALED_PATH, Bytes::copy_from_slice(question.bytes()));
-    if waits {
-        let longest_ms = MAX_LINE_WAIT.as_millis() as u64;
-        request.headers_mut().insert(wire::WAIT, longest_ms.into());
-    }
-    request
 }
 
 async fn sealed<'a>(

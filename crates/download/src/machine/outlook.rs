@@ -2,12 +2,9 @@
 
 use std::time::Duration;
 
-use super::lane::FAIR_BYTES_PER_S;
 use super::offer::Offer;
 use super::session::{MARGIN, Session};
-
-/// The time left of an update that isn't expected to finish.
-pub(super) const NEVER: Duration = Duration::from_secs(1 << 32);
+use super::{lane::FAIR_BYTES_PER_S, offer::NEVER};
 
 /// What to expect of an update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

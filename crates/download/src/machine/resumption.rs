@@ -4,7 +4,6 @@
 //! in whole quarters. Its outline must be that of a second source too, unless no other has answered.
 //! And its period is asked for again only if the client's own clock chose that.
 
-use bytes::Bytes;
 use lanternway_format::{Digest, Period};
 use lanternway_net::seal::{MAX_DIRECT_LAG, Outline};
 
@@ -13,28 +12,7 @@ use super::offer::Offer;
 use super::offers::Offers;
 use super::roster::SourceId;
 use super::session::{SLOW, Session};
-use crate::Job;
-
-/// The start of an update that a download didn't finish, for the next one to build on.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Prefix {
-    /// The digest of the outline. Under any other outline the bytes aren't used, so that a server
-    /// can't find out how far they agree with bytes of its own choice.
-    pub outline: Digest,
-    /// The bytes. They are checked again before they are used.
-    pub bytes: Bytes,
-    /// How to ask for that very update. Without this it goes on only if a server offers it unasked.
-    pub goal: Option<Goal>,
-}
-
-/// What was asked of the servers that described an unfinished update.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Goal {
-    /// The period that it leads to.
-    pub period: Period,
-    /// As in [`Job`].
-    pub starts_with_map: bool,
-}
+use crate::{Goal, Job, Prefix};
 
 pub(super) struct Resumption {
     pub prefix: Option<Prefix>,

@@ -17,9 +17,9 @@ use lanternway_net::wire;
 
 use super::wanted::Wanted;
 use super::{FIRST_WINDOW_BYTES, Pulse, Route, Step};
-use crate::Offence;
-use crate::driver::{narrow, portal, stream};
+use crate::driver::{narrow, portal};
 use crate::machine::{Answer, Subject};
+use crate::{Offence, driver::carrier};
 
 /// A connection that is being made.
 pub(super) type Opening<'a> = Pin<Box<dyn Future<Output = Result<Flow, Offence>> + Send + 'a>>;
@@ -57,7 +57,7 @@ impl Flow {
     pub(super) fn open(route: Route<'_>) -> Opening<'_> {
         Box::pin(async move {
             let began = Instant::now();
-            let stream = stream::connect(&route).await?;
+            let stream = carrier::connect(&route).await?;
             let pipeline = Pipeline::new(stream, &route.server.endpoint);
             Ok(Self::new(pipeline, began.elapsed()))
         })
@@ -162,7 +162,7 @@ impl Flow {
                 let key = route.server.key.ok_or(SealError::WeakKey)?;
                 let ask = (route.outbox.mailbox).ask_for_range(held, period, 0, range.clone());
                 let question = route.transport.agree(&key)?.seal(&ask);
-                let post = stream::post(&question, true);
+                let post = carrier::post(&question, true);
                 (post, Some(question.reader()))
             }
         };

@@ -21,9 +21,11 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_net::Transport;
 use lanternway_net::http::HttpError;
 use lanternway_net::time::{Instant, sleep_until};
+use lanternway_net::{
+    Stream, Transport, datagram::MAX_LINE_WAIT, http as client, seal::Question, wire,
+};
 
 pub(super) use self::flow::Flow;
 use self::flow::Opening;
@@ -392,4 +394,22 @@ impl<'a> Carrier<'a> {
         }
         Ok(())
     }
+}
+
+pub(super) async fn connect(route: &Route<'_>) -> Result<Box<dyn Stream>, Offence> {
+    let endpoints: Vec<_> = super::endpoints(&route.server).collect();
+    let connect = |index| route.transport.connect(&endpoints[index]);
+    let attempts = (0..endpoints.len()).map(connect);
+    let connected = lanternway_net::race::first(attempts, route.policy.patience).await;
+    Ok(connected.map_err(HttpError::Connect)?)
+}
+
+/// The request for a sealed question. If it `waits`, it joins a line instead of being refused.
+pub(super) fn post(question: &Question, waits: bool) -> http::Request<Bytes> {
+    let mut request = client::post(wire::SEALED_PATH, Bytes::copy_from_slice(question.bytes()));
+    if waits {
+        let longest_ms = MAX_LINE_WAIT.as_millis() as u64;
+        request.headers_mut().insert(wire::WAIT, longest_ms.into());
+    }
+    request
 }

@@ -10,9 +10,8 @@ use lanternway_net::pull::{self, News, Status, Token, Verdict};
 use lanternway_net::time::Instant;
 
 use super::{Pulse, Step};
-use crate::driver::Outbox;
-use crate::driver::datagram::send_unless_full;
 use crate::machine::Answer;
+use crate::{driver::Outbox, sending::send_unless_full};
 
 pub(in crate::driver) struct Pull<'a> {
     socket: Arc<dyn Datagrams>,

@@ -13,12 +13,14 @@ mod seats;
 use std::time::Duration;
 
 use self::finish::MARGIN_S;
-use super::blocks::{BlockSet, first, last};
 use super::lane::Lane;
 use super::links::GRACE;
 use super::offer::Offer;
-use super::room::PAUSE;
 use super::session::{SLOW, Session};
+use super::{
+    blocks::{BlockSet, first, last},
+    offer::PAUSE,
+};
 
 /// A lane, and the blocks that it is to have. Times are seconds from now.
 #[derive(Clone, Copy)]

@@ -7,11 +7,10 @@ use std::cmp::Reverse;
 
 use super::ration::RANGE_BYTES;
 use super::{Hand, Table};
-use crate::machine::blocks::first;
 use crate::machine::links::{FIRST_WINDOW_BYTES, GRACE};
-use crate::machine::room::PAUSE;
 use crate::machine::roster::SourceId;
 use crate::machine::session::SLOW;
+use crate::machine::{blocks::first, offer::PAUSE};
 
 /// So many first windows of TCP fit in a slow link's queue.
 const FIRST_STREAMS: usize = 3;

@@ -5,21 +5,23 @@
 
 use std::time::Duration;
 
-use super::blocks::BlockSet;
-use super::inflow::{Inflow, Meter, THIN_BYTES_PER_S};
-use super::lane::Lane;
-use super::offer::Offer;
-use super::roster::SourceId;
-use super::session::{SLOW, Session};
+use super::Offer;
+use crate::machine::{
+    blocks::BlockSet,
+    inflow::{Inflow, Meter, THIN_BYTES_PER_S},
+    lane::Lane,
+    roster::SourceId,
+    session::{SLOW, Session},
+};
 
 /// How long a thin link may bring nothing. A policer silences all of a client's streams together.
-pub(super) const PAUSE: Duration = Duration::from_secs(3);
+pub(in crate::machine) const PAUSE: Duration = Duration::from_secs(3);
 /// Two slow sources bring twice what one does, and rates are rough.
 const GAIN: f64 = 1.6;
 
 /// What has come of an update since it was last taken up.
 #[derive(Default)]
-pub(super) struct Room {
+pub(in crate::machine) struct Room {
     pub inflow: Inflow,
     /// How much was left then.
     pub first_left_bytes: u64,

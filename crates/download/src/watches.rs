@@ -17,8 +17,7 @@ use lanternway_net::datagram::{Exchange, Progress, WATCH_LEASE};
 use lanternway_net::pull::Token;
 use lanternway_net::{Datagrams, Endpoint};
 
-use super::datagram::send_unless_full;
-use crate::{Guards, Job, Outcome, Policy, Report};
+use crate::{Outcome, Policy, Report, sending::send_unless_full};
 
 /// More than any reply to a watch has.
 const REPLY_BYTES: usize = 32;
@@ -26,7 +25,7 @@ const REPLY_BYTES: usize = 32;
 type Clock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
 type Reply = Pin<Box<dyn Future<Output = Vec<u8>> + Send>>;
 
-/// One running client's watches. Give it to each [`Job`], and wait for [`call`](Self::call) between them.
+/// One running client's watches. Give it to each [`Job`](crate::Job), and wait for [`call`](Self::call) between them.
 pub struct Watches {
     state: Mutex<State>,
     clock: Clock,
@@ -58,7 +57,7 @@ struct Watch {
 }
 
 /// A way to a guard on which the client's address is proved.
-pub(super) struct Call {
+pub(crate) struct Call {
     guard: Endpoint,
     pub socket: Arc<dyn Datagrams>,
     pub token: Token,
@@ -79,7 +78,7 @@ impl Watches {
         poll_fn(|context| self.poll_call(context)).await;
     }
 
-    pub(super) fn poll_call(&self, context: &mut Context<'_>) -> Poll<Endpoint> {
+    pub(crate) fn poll_call(&self, context: &mut Context<'_>) -> Poll<Endpoint> {
         let state = &mut *self.state();
         // One denial may only mean that a guard lags, and the next will then end the download.
         if state.is_downloading && !state.was_denied && state.open.len() < 2 {
@@ -103,27 +102,28 @@ impl Watches {
         self.state().was_denied
     }
 
-    pub(super) fn begin(&self, job: &Job<'_>, guards: &Guards) {
-        let (mut state, quest) = (self.state(), (job.base, job.wanted));
+    /// A download begins, from the base of its `quest` to its wanted period, with these guards to poll.
+    pub(crate) fn begin(&self, quest: (Option<Period>, Period), guards: Vec<Endpoint>) {
+        let mut state = self.state();
         if state.quest != quest {
             *state = State {
                 quest,
                 ..State::default()
             };
         }
-        state.guards = guards.polled(job.caches).cloned().collect();
+        state.guards = guards;
         state.is_downloading = true;
     }
 
     /// Takes what there is of `server`, which is about to be asked anew.
-    pub(super) fn take(&self, server: &Endpoint) -> Option<Call> {
+    pub(crate) fn take(&self, server: &Endpoint) -> Option<Call> {
         let mut state = self.state();
         state.open.retain(|it| it.guard != *server);
         state.call.take_if(|it| it.guard == *server)
     }
 
     /// Keeps the socket on which a guard has ended `exchange` with "nothing newer". Nothing is sent yet.
-    pub(super) fn add(&self, server: &Endpoint, socket: Arc<dyn Datagrams>, exchange: Exchange) {
+    pub(crate) fn add(&self, server: &Endpoint, socket: Arc<dyn Datagrams>, exchange: Exchange) {
         let mut state = self.state();
         if !state.guards.contains(server) || state.callers.contains(server) {
             return;
@@ -138,15 +138,14 @@ impl Watches {
         });
     }
 
-    pub(super) fn finish(&self, job: &Job<'_>, report: &Report) {
+    pub(crate) fn finish(&self, report: &Report, asked_witnesses: bool) {
         let state = &mut *self.state();
         if report.outcome == Outcome::Current {
             state.open.clear();
         }
         state.call = None;
         // Witnesses are first asked when the list is due.
-        state.was_denied =
-            report.stale_answers() > 0 && (state.was_denied || job.witnesses.count > 0);
+        state.was_denied = report.stale_answers() > 0 && (state.was_denied || asked_witnesses);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
