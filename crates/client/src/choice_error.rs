@@ -33,7 +33,7 @@ pub enum ChoiceError {
     /// The network hasn't moved to merge version 5 yet.
     #[error("the list has no random value, since the network hasn't moved to merge version 5")]
     NoRandomValue,
-    /// The list's random value [wasn't drawn](Directory::is_random_drawn).
+    /// The list's random value [wasn't drawn](crate::Directory::is_random_drawn).
     #[error(
         "the authorities didn't draw this list's random value, so a lying one may have steered it; wait for a later list"
     )]

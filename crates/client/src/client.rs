@@ -191,7 +191,7 @@ impl Client {
         current.or_else(|unusable| next.as_ref().map_or(Err(unusable), judge))
     }
 
-    /// Changes what [`Builder::reach`] set, as when a phone moves to another network. It holds for
+    /// Changes what [`Builder::reach`](crate::Builder::reach) set, as when a phone moves to another network. It holds for
     /// each [`directory`](Self::directory) from now on, even if new guards could not be saved.
     pub async fn set_reach(&self, reach: Reach) -> Result<(), FileError> {
         self.held().next_reach = reach;

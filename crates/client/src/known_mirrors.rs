@@ -12,7 +12,7 @@ use crate::Mirror;
 pub(crate) struct Mirrors {
     /// The program's, which are asked before any server.
     pub named: Vec<Mirror>,
-    /// Those of them that were named as servers, and [turned out to be mirrors](guess).
+    /// Those of them that were named as servers, and turned out to be mirrors.
     pub guessed: Vec<Mirror>,
     /// The network file's and the newest list's, which are asked when no server is reached.
     spare: Vec<Mirror>,
@@ -23,7 +23,7 @@ pub(crate) struct Mirrors {
     pub first_list: Option<DocumentId>,
     /// The last list that each has given from a snapshot.
     pub given: BTreeMap<Mirror, Period>,
-    /// How far a [slow clock](slow_clock) is still behind their `Date`. The next list is fetched so much sooner.
+    /// How far a slow clock is still behind their `Date`. The next list is fetched so much sooner.
     pub lag: Duration,
 }
 

@@ -14,7 +14,7 @@ use crate::{
     v1,
 };
 
-/// Rebuilds a document without its annex. `base` is the one that [`peek`] names; a snapshot ignores it.
+/// Rebuilds a document without its annex. `base` is the one that [`peek`](crate::peek) names; a snapshot ignores it.
 ///
 /// The result is always what [`UnverifiedLean::parse`] would make of its text.
 pub fn decode_lean(

@@ -1,8 +1,8 @@
-//! Reading files that people edit, and replacing files safely.
+//! Reading files that people edit. The functions that replace a file safely have their public path here too.
 
 use std::{
     fmt,
-    io::{self, Read as _},
+    io::Read as _,
     path::{Path, PathBuf},
     str::FromStr,
 };
@@ -178,7 +178,7 @@ pub fn read_bytes(path: &Path, max_bytes: u64) -> Result<Vec<u8>, FileError> {
 
 /// Only root can give a file away, and anyone else keeps it.
 #[cfg(unix)]
-pub(crate) fn give_to_owner(file: &File, of: &std::fs::Metadata) -> io::Result<()> {
+pub(crate) fn give_to_owner(file: &File, of: &std::fs::Metadata) -> std::io::Result<()> {
     use std::os::unix::fs::{MetadataExt as _, fchown};
     if file.metadata()?.uid() != of.uid() {
         let _ = fchown(file, Some(of.uid()), Some(of.gid()));

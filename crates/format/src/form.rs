@@ -15,7 +15,7 @@ pub enum Form {
     /// The whole list.
     #[default]
     List,
-    /// Its [`Map`].
+    /// Its [`Map`](crate::parts::Map).
     Map,
 }
 

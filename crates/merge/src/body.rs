@@ -9,8 +9,8 @@ use crate::{
 };
 
 /// Merges votes and the uploads that they name into their common parent. Neither the order of
-/// the ballots nor that of the uploads matters. These are the rules of [`MERGE_VERSION`]; an authority
-/// goes through [`Merges`], which chooses the version.
+/// the ballots nor that of the uploads matters. These are the rules of [`MERGE_VERSION`](crate::MERGE_VERSION); an authority
+/// goes through [`Merges`](crate::Merges), which chooses the version.
 pub fn merge<'a>(
     network: &Network,
     period: Period,

@@ -21,7 +21,7 @@ pub struct Opinion {
     /// It abstains on `Running` only because no relay at all has answered it for long, and the fault
     /// may be its own.
     pub is_unheard: bool,
-    /// Its operator names the parent's entry by a family or range that none of its [hits](Entry::hits) has.
+    /// Its operator names the parent's entry by a family or range that none of its [hits](lanternway_format::Entry::hits) has.
     pub is_hit: bool,
 }
 

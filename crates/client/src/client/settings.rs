@@ -28,7 +28,7 @@ pub(crate) struct Settings {
     pub only: Option<Vec<Endpoint>>,
     /// Those that the program named at first.
     pub mirrors: Vec<Mirror>,
-    /// Those among them that [`Client::set_mirrors`] leaves in place.
+    /// Those among them that [`Client::set_mirrors`](crate::Client::set_mirrors) leaves in place.
     pub lasting_mirrors: Vec<Mirror>,
     pub roots: Roots,
     pub first: Option<Endpoint>,

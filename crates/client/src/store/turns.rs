@@ -1,4 +1,4 @@
-//! The file `guard-turns`. It exists only from a client's first [errand](crate::client::errand) until it has a usable list.
+//! The file `guard-turns`. It exists only from a client's first [errand](crate::Errand) until it has a usable list.
 
 use lanternway_files::config::FileError;
 

@@ -23,7 +23,7 @@ mod messages;
 mod origin;
 mod pace;
 mod poll;
-mod previous_release;
+pub(crate) mod previous_release;
 mod probes;
 mod proof;
 mod queue;

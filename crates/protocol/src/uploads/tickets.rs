@@ -3,7 +3,7 @@
 //! Every queue of an origin holds only such uploads, so the limit on them bounds all its queues.
 //!
 //! Relays retry most when authorities are slowest, and anyone can replay a descriptor. So a repeat
-//! costs the peers only [a question](super::repeats): it joins the batch under way, or gets the receipt already made.
+//! costs the peers only [a question](super::origin): it joins the batch under way, or gets the receipt already made.
 //! Until then each copy waits in its own sender's line, or a stranger could put one at the back of a flood.
 
 use std::{

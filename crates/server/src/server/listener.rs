@@ -1,4 +1,4 @@
-//! A server's bound port, on the kernel or on a [`Carrier`](super::Carrier).
+//! A server's bound port, on the kernel or on a [`Carrier`].
 
 use std::{
     future::poll_fn,
