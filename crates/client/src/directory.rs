@@ -4,10 +4,10 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanternway_format::parts::Map;
 use lanternway_format::{
     Advice, AgeError, Entries, Fingerprint, LeanDocument, LeanEntry, Network, Period, Role,
 };
+use lanternway_format::{Flags, PositionWeights, parts::Map};
 
 use crate::derived::Derived;
 use crate::path_guards::PathGuards;
@@ -137,6 +137,18 @@ impl Directory {
             return by_id;
         }
         (by_id.filter(|listed| *listed == relay)).or_else(|| self.listed_at(relay.address()?))
+    }
+
+    pub(crate) fn admits(&self, hop: Hop, relay: &LeanEntry) -> bool {
+        relay.role == Role::Relay
+            && relay.is_usable()
+            && match hop {
+                Hop::Guard => PositionWeights::ends(relay.flags).0 && self.reach.includes(relay),
+                Hop::Middle => true,
+                Hop::Exit { port } => {
+                    !relay.flags.contains(Flags::BAD_EXIT) && relay.policy.allows(port)
+                }
+            }
     }
 }
 

@@ -4,9 +4,7 @@ use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
-use lanternway_format::{
-    AgeError, Capabilities, Entries, Fingerprint, Flags, LeanEntry, Position, PositionWeights, Role,
-};
+use lanternway_format::{AgeError, Capabilities, Entries, Fingerprint, Flags, LeanEntry, Position};
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
@@ -336,18 +334,6 @@ impl Directory {
     /// Whether `relay` can be `hop` in a path with these others.
     pub(crate) fn can_be(&self, hop: Hop, relay: &LeanEntry, others: &[&LeanEntry]) -> bool {
         self.admits(hop, relay) && others.iter().all(|other| self.fits(hop, relay, other))
-    }
-
-    pub(crate) fn admits(&self, hop: Hop, relay: &LeanEntry) -> bool {
-        relay.role == Role::Relay
-            && relay.is_usable()
-            && match hop {
-                Hop::Guard => PositionWeights::ends(relay.flags).0 && self.reach.includes(relay),
-                Hop::Middle => true,
-                Hop::Exit { port } => {
-                    !relay.flags.contains(Flags::BAD_EXIT) && relay.policy.allows(port)
-                }
-            }
     }
 
     /// Whether `relay` can be `hop` in a path that has `other`.

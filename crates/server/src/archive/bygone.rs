@@ -3,48 +3,18 @@
 //! There are far too many to build ahead, and a stranger can ask for any. So they are built on request, within a share
 //! of the processor and of the memory. Past either, a client gets the update to the list in use, and begins again.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use lanternway_format::{Form as Asked, Period};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use super::{Archive, Finished, Form, Item};
+use super::{Archive, Finished, Form, Item, bygone_bodies::Reuse, shared::Shared};
 
-/// What these bodies may take, for as long as anyone is being sent them. It is 40 snapshots of 50,000 relays.
-const ROOM_BYTES: usize = 128 << 20;
 /// Building may take one part in so many of the time.
 const TIME_SHARE: u32 = 4;
 /// It may use the share of this much time at once, which at 50,000 relays is enough for about five clients.
 const TIME_AHEAD: Duration = Duration::from_secs(16);
-
-/// The bodies that have been built, and what is left for more.
-pub(super) struct Bygone {
-    pub built: HashMap<Item, Arc<Finished>>,
-    /// A permit for each free byte.
-    room: Arc<Semaphore>,
-    /// One build waits for the archive's thread at a time, so that a new document is never behind more.
-    turn: Arc<Semaphore>,
-    /// The share of time is used up until then.
-    spent_until: Option<Instant>,
-}
-
-/// Whether a body that is at hand will do.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Reuse {
-    Allowed,
-    /// The time of an answer would otherwise tell a stranger from which lists clients have asked.
-    Hidden,
-}
-
-/// Gives its room back once the last reply that has any of it has ended.
-struct Counted {
-    bytes: Vec<u8>,
-    _room: OwnedSemaphorePermit,
-}
 
 impl Archive {
     /// Whether it builds updates to this list, though a later one is in use. Only a cache does.
@@ -95,43 +65,40 @@ impl Archive {
     }
 }
 
-impl Bygone {
-    pub(super) fn clear(&mut self) {
-        self.built.clear();
-    }
-
-    /// A snapshot shows no base, and goes in plain text.
-    pub(super) fn known(&self, item: Item, reuse: Reuse) -> Option<Arc<Finished>> {
-        let may_show = reuse == Reuse::Allowed || item.form.is_snapshot();
-        self.built.get(&item).filter(|_| may_show).cloned()
-    }
-
-    /// Makes room if it must. `None` if replies that are under way have it all.
-    pub(super) fn count(&mut self, mut bytes: Vec<u8>) -> Option<Bytes> {
-        if self.room.available_permits() < bytes.len() {
-            self.clear();
+impl Shared {
+    pub(super) fn build_bygone(
+        self: &Arc<Self>,
+        item: Item,
+        reuse: Reuse,
+    ) -> Option<Arc<Finished>> {
+        if let Some(finished) = self.index().bygone.known(item, reuse) {
+            return Some(finished);
         }
-        let length = bytes.len().try_into().ok()?;
-        let _room = self.room.clone().try_acquire_many_owned(length).ok()?;
-        bytes.shrink_to_fit();
-        Some(Bytes::from_owner(Counted { bytes, _room }))
-    }
-}
-
-impl Default for Bygone {
-    fn default() -> Self {
-        Self {
-            built: HashMap::new(),
-            room: Semaphore::new(ROOM_BYTES).into(),
-            turn: Semaphore::new(1).into(),
-            spent_until: None,
-        }
-    }
-}
-
-impl AsRef<[u8]> for Counted {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
+        let fresh = match item.form {
+            Form::Steps(base, asked) => self.build_steps(base, item.target, asked, |last| {
+                self.build_bygone(last, reuse)
+            })?,
+            form => {
+                let target = self.old_target(item.target)?;
+                let asked = match form {
+                    Form::MapSnapshot | Form::MapDeltaFrom(_) if !target.proves_keys() => {
+                        return None;
+                    }
+                    Form::MapSnapshot | Form::MapDeltaFrom(_) => Asked::Map,
+                    _ => Asked::List,
+                };
+                let base = match form.clients_base() {
+                    Some(base) => Some(self.read_lean(base)?),
+                    None => None,
+                };
+                let base = base.as_ref().map(|(body, digest)| (&**body, *digest));
+                let bytes = target.delta_from(base, asked)?;
+                let bytes = self.index().bygone.count(bytes)?;
+                Finished::new(item.target, bytes)
+            }
+        };
+        let built = &mut self.index().bygone.built;
+        Some(built.entry(item).or_insert(fresh).clone())
     }
 }
 
@@ -141,18 +108,6 @@ mod tests {
     use lanternway_net::Clock;
 
     use super::*;
-
-    #[test]
-    fn a_body_has_its_room_for_as_long_as_any_of_it_is_being_sent() {
-        let mut bygone = Bygone::default();
-        let body = bygone.count(vec![0; ROOM_BYTES]).unwrap();
-        let (being_sent, target) = (body.slice(..1), Period(1));
-        let form = Form::Snapshot;
-        (bygone.built).insert(Item { target, form }, Finished::new(target, body));
-        assert_eq!(bygone.count(vec![0]), None);
-        drop(being_sent);
-        assert!(bygone.count(vec![0; ROOM_BYTES]).is_some());
-    }
 
     #[tokio::test]
     async fn each_question_for_a_delta_is_charged_a_build_and_none_is_made_past_the_share() {

@@ -7,6 +7,7 @@
 //! [older lists](bygone) have a share of their own.
 
 mod bygone;
+mod bygone_bodies;
 mod content;
 mod disk;
 mod doubt;
@@ -43,7 +44,7 @@ use lanternway_net::Clock;
 use lanternway_net::seal::MAX_DIRECT_LAG;
 use tokio::sync::{oneshot, watch};
 
-use bygone::Reuse;
+use bygone_bodies::Reuse;
 pub(crate) use content::{Content, Padded, Taking};
 use disk::Disk;
 pub(crate) use feed::{Feed, Head, Offer};

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use lanternway_format::Period;
 use lanternway_net::seal::Outline;
 
-use super::{Archive, Content, Finished, Form, Item};
-use super::{MILESTONE_PERIODS, bygone::Reuse, content::Padded};
+use super::{Archive, Content, Finished, Form, Item, bygone_bodies::Reuse};
+use super::{MILESTONE_PERIODS, content::Padded};
 
 /// How many of a bucket's deltas are measured, oldest first. That is all of them up to a lag of 12.
 /// Beyond that each would be a build of its own, and the oldest are all but always the longest.

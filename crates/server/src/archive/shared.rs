@@ -13,7 +13,6 @@ use lanternway_format::{Document, Epoch, Period, Trust, UnverifiedDocument};
 use lanternway_net::Clock;
 use tokio::sync::watch;
 
-use super::disk::Disk;
 use super::maps::Maps;
 use super::old_target::OldTarget;
 use super::past::Past;
@@ -22,11 +21,11 @@ use super::text::TextFiles;
 use super::waiter::{STALL, Waiter};
 use super::{
     DOCUMENTS_IN_MEMORY,
-    bygone::Bygone,
     doubt::{Doubt, path},
     milestone,
 };
 use super::{HISTORY_DOCUMENTS, Hints, LONG_HISTORY_DOCUMENTS, Text};
+use super::{bygone_bodies::Bygone, disk::Disk};
 
 pub(super) struct Shared {
     pub(super) disk: Arc<Disk>,
@@ -227,5 +226,19 @@ impl Index {
                 .max(self.unreadable);
             self.doubt = Some(Doubt(newest.unwrap_or_default(), Epoch(0)));
         }
+    }
+
+    /// Whether the first steps for replies like `item` are at hand, back to the `oldest` base. A cache builds them newest
+    /// first, and after a start that takes minutes. In an order of strangers' choosing, each would take a second.
+    pub(super) fn has_first_steps(&self, item: Item, oldest: Period) -> bool {
+        let Form::Steps(_, asked) = item.form else {
+            return true;
+        };
+        let is_built = |(&base, _): (&Period, _)| {
+            let form = Form::FirstStep(base, asked);
+            let via = milestone(&self.parents, base).filter(|it| *it < item.target);
+            via.is_none_or(|target| self.replies.is_built(Item { target, form }))
+        };
+        !self.builds_ahead || self.parents.range(oldest..).next().is_none_or(is_built)
     }
 }

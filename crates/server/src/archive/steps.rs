@@ -10,7 +10,7 @@ use lanternway_codec::{TWO_STEPS, join_signatures};
 use lanternway_format::{Form as Asked, Period};
 
 use super::replies::AHEAD_BYTES;
-use super::shared::{Index, Shared};
+use super::shared::Shared;
 use super::{Archive, Finished, Form, Item, Padded};
 use super::{milestone, padded::split_signatures};
 
@@ -21,22 +21,6 @@ impl Archive {
         let form =
             (self.shared).delta_or(&self.shared.index(), target, held, steps, Form::Snapshot);
         self.in_form(Item { target, form }, asked)
-    }
-}
-
-impl Index {
-    /// Whether the first steps for replies like `item` are at hand, back to the `oldest` base. A cache builds them newest
-    /// first, and after a start that takes minutes. In an order of strangers' choosing, each would take a second.
-    pub(super) fn has_first_steps(&self, item: Item, oldest: Period) -> bool {
-        let Form::Steps(_, asked) = item.form else {
-            return true;
-        };
-        let is_built = |(&base, _): (&Period, _)| {
-            let form = Form::FirstStep(base, asked);
-            let via = milestone(&self.parents, base).filter(|it| *it < item.target);
-            via.is_none_or(|target| self.replies.is_built(Item { target, form }))
-        };
-        !self.builds_ahead || self.parents.range(oldest..).next().is_none_or(is_built)
     }
 }
 

@@ -3,10 +3,9 @@
 use std::sync::{Arc, mpsc::Receiver};
 
 use lanternway_codec::{encode_annex, encode_from, encode_map, encode_with_lean};
-use lanternway_format::{Form as Asked, Period, UnverifiedDocument, UnverifiedLean, parts::Map};
+use lanternway_format::{Period, UnverifiedDocument, UnverifiedLean, parts::Map};
 
 use super::{
-    bygone::Reuse,
     replies::{Finished, Form, Item},
     shared::Shared,
     waiter::{Job, STALL},
@@ -136,40 +135,5 @@ impl Shared {
             None => self.index().maps.0.remove(&period),
         };
         map
-    }
-
-    pub(super) fn build_bygone(
-        self: &Arc<Self>,
-        item: Item,
-        reuse: Reuse,
-    ) -> Option<Arc<Finished>> {
-        if let Some(finished) = self.index().bygone.known(item, reuse) {
-            return Some(finished);
-        }
-        let fresh = match item.form {
-            Form::Steps(base, asked) => self.build_steps(base, item.target, asked, |last| {
-                self.build_bygone(last, reuse)
-            })?,
-            form => {
-                let target = self.old_target(item.target)?;
-                let asked = match form {
-                    Form::MapSnapshot | Form::MapDeltaFrom(_) if !target.proves_keys() => {
-                        return None;
-                    }
-                    Form::MapSnapshot | Form::MapDeltaFrom(_) => Asked::Map,
-                    _ => Asked::List,
-                };
-                let base = match form.clients_base() {
-                    Some(base) => Some(self.read_lean(base)?),
-                    None => None,
-                };
-                let base = base.as_ref().map(|(body, digest)| (&**body, *digest));
-                let bytes = target.delta_from(base, asked)?;
-                let bytes = self.index().bygone.count(bytes)?;
-                Finished::new(item.target, bytes)
-            }
-        };
-        let built = &mut self.index().bygone.built;
-        Some(built.entry(item).or_insert(fresh).clone())
     }
 }
