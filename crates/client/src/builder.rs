@@ -49,6 +49,7 @@ impl Builder {
             first: None,
             on_progress: Box::new(drop),
             spawn: crate::waiting::new_thread,
+            blocks_on_saves: false,
         };
         Self {
             settings,
@@ -151,6 +152,14 @@ impl Builder {
     #[doc(hidden)]
     pub fn threads(mut self, spawn: Spawn) -> Self {
         self.settings.spawn = spawn;
+        self
+    }
+
+    /// Saves on the caller's thread, so that a test in virtual time follows from its seed. A stalled disk then stops the
+    /// program, so it is for tests alone. See `journal/bugs/a-begun-block-was-taken-back.md`.
+    #[doc(hidden)]
+    pub fn blocking_on_saves(mut self) -> Self {
+        self.settings.blocks_on_saves = true;
         self
     }
 

@@ -117,7 +117,8 @@ impl Client {
             client: self.clone(),
             ticket: ticket.clone(),
         });
-        if self.0.settings.store.is_none() || !spawn(job.clone()) {
+        let settings = &self.0.settings;
+        if settings.store.is_none() || settings.blocks_on_saves || !spawn(job.clone()) {
             job.run();
         }
         ticket

@@ -180,6 +180,7 @@ impl World {
             .transport(Medium::Simulated(self.network.clone()).client(number))
             .clock(move || clock.now())
             .whole_lists()
+            .blocking_on_saves()
             .state_dir(folder.path());
         if let Some(held) = self
             .documents

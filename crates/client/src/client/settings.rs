@@ -34,4 +34,5 @@ pub(crate) struct Settings {
     pub first: Option<Endpoint>,
     pub on_progress: Box<dyn Fn(Progress) + Send + Sync>,
     pub spawn: Spawn,
+    pub blocks_on_saves: bool,
 }
