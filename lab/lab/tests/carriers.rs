@@ -148,3 +148,19 @@ fn a_policers_pauses_are_not_taken_for_cuts_again_and_again() {
     let (_, connections) = run(line, &["clients.streams_only = true"]);
     assert!(connections < 60.0, "{connections}");
 }
+
+#[test]
+#[ignore = "long"]
+fn streams_that_starve_behind_a_policer_show_a_new_client_to_twelve_servers_at_most() {
+    let settings = [
+        "run.caches = 10",
+        "run.fallbacks = 3",
+        "clients.count = 60",
+        "clients.cold = 1.0",
+        "clients.datagrams_blocked = 1.0",
+    ];
+    let line = "downlink = 16, delay_ms = 130, policed_burst = 16";
+    let cold = &simulate(line, &settings)["periods"][0]["waits"]["cold"];
+    assert_eq!(cold["unfinished"], 0, "{cold}");
+    assert!(cold["most_servers"].as_u64().unwrap() <= 12, "{cold}");
+}

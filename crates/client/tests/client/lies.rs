@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::sim::Conduct::*;
-use crate::sim::{Comparer, LARGE_BASE, Net, Request, WANTED, by_both_carriers, update};
+use crate::sim::{AUTHORITY, Comparer, LARGE_BASE, Net, Request, WANTED, by_both_carriers, update};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -399,5 +399,23 @@ fn tricklers_on_every_stream_do_not_keep_an_honest_fallback_waiting() {
         (net.fallbacks, net.policy.datagrams) = (net.listed.split_off(12), false);
         let run = net.cold(seed);
         assert!(run.took < 20 * SECOND, "{bytes_per_s}: {:?}", run.took);
+    }
+}
+
+#[test]
+fn caches_that_all_trickle_add_up_and_show_a_new_client_to_no_authority() {
+    for (bytes_per_s, fallbacks) in [(5000, 3), (5000, 8), (5500, 3), (10_000, 3)] {
+        let mut net = Net::without_guards(&vec![Trickling(bytes_per_s); 12 + fallbacks]);
+        (net.fallbacks, net.policy.datagrams) = (net.listed.split_off(12), false);
+        net.authorities = Some(Honest);
+        let run = net.cold(1);
+        let case = format!(
+            "{bytes_per_s}, {fallbacks}: {:?} {:?}",
+            run.took, run.seen_by
+        );
+        // Three streams would take 33 s.
+        assert!(run.took < 22 * SECOND, "{case}");
+        assert!(run.seen_by.len() <= MAX_SEEN_BY, "{case}");
+        assert!(!run.seen_by.contains(&AUTHORITY), "{case}");
     }
 }

@@ -1,14 +1,19 @@
 //! Asking more sources what they have while an update is on its way, since it may be slow or false.
 
-use lanternway_net::wire::SMALL_BYTES;
+use std::time::Duration;
+
+use lanternway_net::wire::{MAX_PROMISE, SMALL_BYTES};
 
 use super::doubts;
 use super::inflow::THIN_BYTES_PER_S;
 use super::lane::Lane;
-use super::offer::Offer;
+use super::offer::{Offer, STARVED_BYTES_PER_S};
 use super::outlook::{Outlook, Stage};
 use super::questions::Questions;
 use super::session::{SLOW, Session, VERY_SLOW};
+
+/// How long streams may starve before more servers see the client. Liars can have as much by a promise.
+const STARVED_TERM: Duration = MAX_PROMISE;
 
 /// Asks the sources that could beat `leader`, for which `outlook` holds.
 pub(super) fn ask(
@@ -47,18 +52,20 @@ pub(super) fn ask(
     );
     let is_failing = stage == Stage::Stalled
         || stage == Stage::Slow && !is_link_full && !leader.has_lines(session);
-    let is_trickled =
-        is_failing && stage == Stage::Slow && !leader.lanes.iter().any(|it| it.has_turn(session));
+    // Slow sources of a long update add up. Liars could each trickle a short one of their own, one after another.
+    let is_trickled = is_failing && leader.bytes_of(u64::MAX) <= SMALL_BYTES as u64;
     // Liars could otherwise take turns to make short promises.
     let is_slow = left > SLOW || stage == Stage::Promised && waited > 2 * SLOW;
     let could_gain = left > elsewhere || stage == Stage::Stalled;
+    // Starved streams explain a slow update, unless its length does.
+    let is_starved = leader.may_starve(session)
+        && leader.left_bytes() as f64 <= STARVED_BYTES_PER_S * STARVED_TERM.as_secs_f64();
     // In a rush honest caches break their promises, and more witnesses would only be as slow.
-    let is_excused = waited
-        < if leader.has_lines(session) {
-            VERY_SLOW
-        } else {
-            SLOW
-        };
+    let is_excused = match () {
+        () if is_starved => waited.min(leader.left_at_mean(waited)) < STARVED_TERM,
+        () if leader.has_lines(session) => waited < VERY_SLOW,
+        () => waited < SLOW,
+    };
     // After that, a new promise makes up for no broken one.
     let has_broken = (leader.lanes.iter()).any(|it| it.has_answered() && it.is_late(session));
     let is_moving = is_excused

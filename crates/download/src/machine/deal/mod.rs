@@ -79,6 +79,7 @@ impl Offer {
         table.find_places();
         let hands = Vec::from_iter(table.hands.iter().map(|it| (it.blocks, it.is_on_trial)));
         self.room.main = main;
+        self.room.was_thin |= main.is_some();
         // Withdrawals go first, so that a block isn't counted as asked for twice.
         for (index, (blocks, _)) in hands.iter().enumerate() {
             self.withdraw(index, !blocks, session);
@@ -100,6 +101,7 @@ impl Offer {
 impl<'a> Table<'a> {
     fn new(offer: &'a Offer, session: &'a Session<'a>) -> Self {
         let (permitted, is_link_full) = (offer.permitted(session), offer.is_link_full(session));
+        let may_pause = is_link_full || offer.may_starve(session);
         // A source that hasn't told its line is taken to have a usual one.
         let told = offer.lanes.iter().filter(|it| it.has_told);
         let usual_wait = told.clone().map(|it| it.wait).sum::<Duration>();
@@ -118,7 +120,7 @@ impl<'a> Table<'a> {
                 has_turn: lane.has_turn(session),
                 is_sending: lane.has_turn(session) || lane.is_sending(session),
                 is_stuck: lane.is_late(session)
-                    && lane.lateness(session) >= PAUSE * u32::from(is_link_full),
+                    && lane.lateness(session) >= PAUSE * u32::from(may_pause),
                 is_on_trial: false,
             }
         };

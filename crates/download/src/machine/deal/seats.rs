@@ -87,8 +87,15 @@ impl Table<'_> {
         let inflow = &offer.room.inflow;
         let is_trickle =
             offer.is_measured(session) && !inflow.is_link_like() && !inflow.has_burst();
-        (self.by_streams && !is_lined && !is_trickle)
-            .then_some(FIRST_STREAMS.max(windows as usize) + length)
+        // Slow sources get twice as many seats as have been seen to add up.
+        let alone = (offer.alone(session)).filter(|_| offer.has_slow_sources(session));
+        let added = alone.map_or(0.0, |one| 2.0 * inflow.true_bytes_per_s() / one);
+        (self.by_streams && !is_lined && !is_trickle).then_some(
+            FIRST_STREAMS
+                .max(windows as usize)
+                .max(added as usize)
+                .saturating_add(length),
+        )
     }
 
     /// Which of these hands to try now. Trials come at growing intervals. But one liar may have chosen all the hinted

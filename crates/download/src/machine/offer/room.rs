@@ -18,6 +18,8 @@ use crate::machine::{
 pub(in crate::machine) const PAUSE: Duration = Duration::from_secs(3);
 /// Two slow sources bring twice what one does, and rates are rough.
 const GAIN: f64 = 1.6;
+/// A link on which streams starve is taken to carry at least this, which a first download needs.
+pub(in crate::machine) const STARVED_BYTES_PER_S: f64 = 12_800.0;
 
 /// What has come of an update since it was last taken up.
 #[derive(Default)]
@@ -32,6 +34,7 @@ pub(in crate::machine) struct Room {
     together: Meter,
     /// The source that sends all, while the link is thin.
     pub main: Option<SourceId>,
+    pub was_thin: bool,
 }
 
 impl Offer {
@@ -75,13 +78,26 @@ impl Offer {
             && self.room.inflow.time_for(self.bytes_of(BlockSet::MAX)) > SLOW
             && !self.has_lines(session)
             && session.round_trip() <= 2 * session.job.policy.patience
-            && (self.is_link_full(session) || self.is_resumed && !self.is_measured(session))
+            && (self.is_link_full(session)
+                || self.is_resumed && !self.is_measured(session)
+                || self.may_starve(session) && !self.has_slow_sources(session))
+    }
+
+    /// Whether its streams are on a thin link that drops packets. They then back off, and for many seconds look like
+    /// sources that trickle and stall. More streams would only make that worse, and more servers can't help.
+    pub fn may_starve(&self, session: &Session) -> bool {
+        self.room.was_thin
+            && !session.links.pulls()
+            && session.inflow.bytes_per_s() < THIN_BYTES_PER_S
+            && (self.room.was_late || self.room.inflow.has_burst())
     }
 
     /// Whether several sources have brought far more than one.
     pub fn has_slow_sources(&self, session: &Session) -> bool {
         let together = self.room.together.over(2 * session.patience());
-        (self.alone(session).zip(together)).is_some_and(|(one, all)| all > GAIN * one)
+        // One stream that has backed off is no measure of a source.
+        let least = STARVED_BYTES_PER_S * f64::from(self.may_starve(session));
+        (self.alone(session).zip(together)).is_some_and(|(one, all)| all > least.max(GAIN * one))
     }
 
     /// What one source brings by itself, once that can be told.
