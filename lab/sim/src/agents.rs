@@ -9,14 +9,14 @@ use crate::{
     plan::{ORIGIN, SEATS},
     process::Role,
     relays::is_in_crowd,
+    simulation::Simulation,
     verdict::Verdict,
-    world::World,
 };
 
 /// An agent signs anew once it is told that its descriptor is below the floor. These never retry, so they do that sooner.
 const FRESH_PERIODS: u32 = 10;
 
-impl World<'_> {
+impl Simulation<'_> {
     pub fn run_command(&mut self, upload: Upload) -> Verdict {
         let (folder, standing) = match upload.content {
             Content::Elsewhere(standing) => (Folder::Blank, standing),

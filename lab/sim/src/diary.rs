@@ -5,7 +5,7 @@ use std::time::Duration;
 use lanternway_format::Document;
 use lanternway_protocol::{Action, Event};
 
-use crate::{Plan, world::World};
+use crate::{Plan, simulation::Simulation};
 
 /// Each thing that a host told, with when and which host, in order.
 pub type Diary = Vec<(Duration, usize, Told)>;
@@ -21,16 +21,16 @@ pub enum Told {
 impl Plan {
     /// Plays the plan for its diary. Panics if a check fails.
     pub fn diary(&self) -> Diary {
-        let mut world = World::new(self, false, None);
-        world.diary = Some(Diary::new());
-        world
+        let mut simulation = Simulation::new(self, false, None);
+        simulation.diary = Some(Diary::new());
+        simulation
             .play()
             .unwrap_or_else(|failure| panic!("{failure:?} in {self:?}"));
-        world.diary.unwrap_or_default()
+        simulation.diary.unwrap_or_default()
     }
 }
 
-impl World<'_> {
+impl Simulation<'_> {
     pub(crate) fn note_in_diary(&mut self, host: usize, action: &Action) {
         let Some(diary) = &mut self.diary else { return };
         let told = match action {

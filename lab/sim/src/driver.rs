@@ -8,13 +8,13 @@ use lanternway_protocol::{Action, Event, Input, Lane, Loss, Message, StoragePlac
 use rand::Rng as _;
 
 use crate::{
-    Check, Class, Disk, Hosts, Restart, Trigger,
+    Class, Hosts, Restart, Trigger,
     costs::thread_time,
     lines::Parcel,
     plan::ORIGIN,
     process::{Role, Source},
+    simulation::{Happening, Simulation},
     verdict::{Verdict, ensure},
-    world::{Happening, World},
 };
 
 /// More ticks in a row than this, each asking for another at once, is a busy loop.
@@ -23,12 +23,7 @@ const MAX_RESTLESS_TICKS: u32 = 1000;
 /// What the checks and the liars take over a message, in real time.
 const EXAMINING_A_BYTE: Duration = Duration::from_nanos(10);
 
-const PLAIN_RESTART: Restart = Restart {
-    reboots: false,
-    disk: Disk::Kept,
-};
-
-impl World<'_> {
+impl Simulation<'_> {
     /// Lets a process take a turn, unless it is still busy with the last.
     pub fn step(&mut self, host: usize) -> Verdict {
         let now = self.facts.now;
@@ -114,21 +109,19 @@ impl World<'_> {
             return Ok(());
         }
         self.note_in_diary(host, &action);
-        let storage = &mut self.facts.hosts[host].storage;
         if matches!(
             action,
             Action::Send { .. } | Action::Reply { .. } | Action::Publish(_)
         ) {
             // No script restores a backup, and its disks are large.
-            storage.sync(&mut self.rng, self.facts.plan.script.is_none());
+            self.facts.hosts[host].sync(&mut self.rng, self.facts.plan.script.is_none());
         }
         match action {
             Action::Store {
                 place, key, value, ..
             } => {
-                self.checks
-                    .stored(&self.facts, host, &key, value.as_ref())?;
-                self.facts.hosts[host].storage.write(place, key, value)
+                self.checks.stored(host, &key, value.as_ref())?;
+                (self.facts.hosts[host].storage.unsynced).push(((place, key), value));
             }
             Action::Send {
                 to, lane, bytes, ..
@@ -180,7 +173,7 @@ impl World<'_> {
                     let name = "ms from the cut to the last publication";
                     (self.gauges).reached(&self.facts, host, document.period(), name);
                 }
-                self.facts.hosts[host].storage.synced.document = Some((*document).clone());
+                self.facts.hosts[host].machine.documents = vec![document];
             }
             // An archive fills its gaps from the other servers'.
             Action::Load(period) => {
@@ -235,7 +228,7 @@ impl World<'_> {
             } | Action::Publish(_)
         ) && now < self.facts.hosts[host].full_until
         {
-            self.kill(host, Duration::from_secs(3), PLAIN_RESTART);
+            self.kill(host, Duration::from_secs(3), Restart::PROCESS);
             return true;
         }
         self.armed[host].retain(|crash| now <= crash.until);
@@ -319,22 +312,17 @@ impl World<'_> {
         self.gauges.effort += EXAMINING_A_BYTE * bytes.len() as u32;
         let message = match Message::decode(bytes) {
             Ok(message) => message,
-            Err(error) if is_honest => {
-                return Err((
-                    Check::Robust,
-                    format!("host {host} sends what no peer can read: {error}"),
-                ));
+            Err(error) => {
+                self.checks.invariants.sent_unreadable(host, &error);
+                return self.checks.verdict().map(|()| Class::Other);
             }
-            Err(_) => return Ok(Class::Other),
         };
-        let message = (self.wiretap).read(self.facts.hosts[host].signer.identity, message);
+        let message = (self.wiretap).read(self.facts.hosts[host].machine.signer.identity, message);
         if let Message::Handover { handover, .. } = &message
             && is_honest
         {
             let digest = handover.digest();
-            self.checks
-                .operators
-                .committed_to(host, handover.epoch, digest)?;
+            self.checks.operators.committed_to(host, digest)?;
             if self.facts.trust.handovers()[handover.epoch.index() - 1].digest() != digest {
                 self.facts.expect(handover);
                 self.checks
@@ -374,7 +362,10 @@ impl World<'_> {
 
     /// Tells a dialler that its connection to a host is made.
     pub fn connect(&mut self, host: usize, dialler: usize) {
-        let (plan, identity) = (self.facts.plan, self.facts.hosts[host].signer.identity);
+        let (plan, identity) = (
+            self.facts.plan,
+            self.facts.hosts[host].machine.signer.identity,
+        );
         if let [Some(delay), _] =
             plan.transit((host, dialler), Class::Other, self.facts.now, &mut self.rng)
         {

@@ -7,7 +7,7 @@ use lanternway_format::{Period, binary};
 use lanternway_protocol::{Event, Lane, Offence, UploadError, View, message::MessageKind};
 
 use crate::{
-    Hosts,
+    ALL_HOSTS, Hosts,
     check::Facts,
     lines::Channel,
     plan::{HOSTS, ORIGIN, QUORUM},
@@ -73,8 +73,10 @@ impl Gauges {
     pub fn sent(&mut self, facts: &Facts, (from, to, lane): Channel, bytes: &[u8]) {
         if let (true, [_, kind, ..]) = (facts.is_honest(from), bytes) {
             let round = facts.plan.schedule().round_at(ORIGIN + facts.now);
-            let (is_to_liar, is_in_round) =
-                (!facts.is_honest(to), facts.hosts[from].serves() < round);
+            let (is_to_liar, is_in_round) = (
+                !facts.is_honest(to),
+                facts.hosts[from].machine.serves() < round,
+            );
             let whom = match facts.hosts[to].troubles.len() {
                 _ if is_to_liar => "liars",
                 // Each has one for the time before it first started.
@@ -101,10 +103,7 @@ impl Gauges {
     /// Takes an honest authority's step in a round, if it is one of six that owe the document.
     pub fn reached(&mut self, facts: &Facts, host: usize, period: Period, name: &'static str) {
         let cut = facts.plan.cut(period);
-        if facts
-            .connected(Hosts::ALL, &(cut..facts.now))
-            .contains(host)
-        {
+        if facts.connected(ALL_HOSTS, &(cut..facts.now)).contains(host) {
             self.raise(name, millis(facts.now.saturating_sub(cut)));
         }
     }

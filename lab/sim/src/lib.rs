@@ -3,6 +3,9 @@
 //! A [`Family`] and a seed make a [`Plan`]: who lies and how, every fault, every upload.
 //! [`Plan::run`] plays it in virtual time on one thread, so the same plan always does exactly the
 //! same. A [`search`] makes plans of its own. `lab/simulator.md` describes the faults and the checks.
+//!
+//! The machines, and the invariants that every test holds, are those of [`lanternway_world`]. This crate adds what
+//! work, lines and disks cost, and the checks that need the plan's truth.
 
 mod agents;
 mod check;
@@ -20,16 +23,15 @@ mod process;
 mod relays;
 mod report;
 pub mod search;
+mod simulation;
 mod verdict;
-mod world;
 
 pub use costs::Calibration;
 pub use diary::{Diary, Told};
 pub use draw::Family;
 pub use gauges::{GOALS, Readings};
+pub use lanternway_world::{Check, Disk, Hosts, Restart};
 pub use plan::{
-    Class, Content, Disk, Fault, Hosts, LinkFault, Plan, Replaces, Restart, Trigger, Upload,
-    schedule, time_of,
+    ALL_HOSTS, Class, Content, Fault, LinkFault, Plan, Replaces, Trigger, Upload, schedule, time_of,
 };
 pub use report::{Counter, Counts, Failure, Outcome, Report};
-pub use verdict::Check;

@@ -15,12 +15,12 @@ use lanternway_protocol::{
 };
 
 use crate::{
-    Hosts,
+    ALL_HOSTS, Hosts,
     costs::LINK_BYTES_A_SECOND,
     plan::HOSTS,
     process::Source,
     schedule,
-    world::{Happening, World},
+    simulation::{Happening, Simulation},
 };
 
 /// What a connection sends in one turn.
@@ -140,7 +140,7 @@ impl Lines {
     }
 }
 
-impl World<'_> {
+impl Simulation<'_> {
     /// Queues a message. Returns whether it was taken, which a repeat of one that waits is not.
     pub fn post(&mut self, channel: Channel, parcel: Parcel) -> bool {
         let (connection, now) = (
@@ -167,7 +167,7 @@ impl World<'_> {
     /// What an honest host's driver reports of its links.
     pub fn pace(&self, host: usize) -> Pace {
         let (now, idle) = (self.facts.now, Outbox::default());
-        let peers = Hosts::ALL.filter(|peer| peer != host && self.is_linked(host, peer));
+        let peers = ALL_HOSTS.filter(|peer| peer != host && self.is_linked(host, peer));
         let of_link = |peer| {
             let outbox = |lane| self.lines.outbox((host, peer, lane)).unwrap_or(&idle);
             Pace::of_link(outbox(Lane::Round), outbox(Lane::Uploads), now)
@@ -268,7 +268,7 @@ impl World<'_> {
         if needs_turn {
             self.schedule(done, Happening::LineTurn(channel));
         }
-        let sender = self.facts.hosts[from].signer.identity;
+        let sender = self.facts.hosts[from].machine.signer.identity;
         for Parcel { bytes, transit } in complete {
             for delay in transit.into_iter().flatten() {
                 let (from, bytes) = (sender, bytes.clone());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lanternway_format::{Epoch, Handover, Member, Period, Rank, RankedHandover, Seat, testing};
 use lanternway_liars::{Liar, Plot};
-use lanternway_protocol::{Authority, Input, Start, StoragePlace};
+use lanternway_protocol::{Authority, Input, StoragePlace};
 use rand::Rng as _;
 
 use crate::{
@@ -14,71 +14,57 @@ use crate::{
     process::{Process, Role, Source},
     relays::NoisyJudge,
     search::PREBUILT,
+    simulation::{ArmedCrash, Happening, Simulation},
     verdict::Verdict,
-    world::{ArmedCrash, Happening, World},
 };
 
-impl World<'_> {
+impl Simulation<'_> {
     pub fn start(&mut self, host: usize, restart: Restart) -> Verdict {
         if self.facts.plan.vacant.contains(host) {
             return Ok(());
         }
         self.log(host, || format!("starts: {restart:?}"));
         let (now, plan) = (self.facts.now, self.facts.plan);
-        let machine = &mut self.facts.hosts[host];
-        machine.storage.restore(restart, &mut self.rng);
-        machine
-            .troubles
+        let own = &mut self.facts.hosts[host];
+        own.restore(restart, &mut self.rng);
+        own.troubles
             .iter_mut()
             .filter(|span| span.end == Duration::MAX)
             .for_each(|span| span.end = now);
-        if !machine
-            .storage
-            .synced
-            .records
-            .keys()
-            .any(|(place, _)| *place == StoragePlace::Journal)
-        {
-            machine.booted = now;
+        if !(own.machine.stored.keys()).any(|(place, _)| *place == StoragePlace::Journal) {
+            own.booted = now;
         }
         // An answer to its last run won't come any more.
-        machine.fallbacks_answer = machine.fallbacks_answer.min(now);
-        let image = machine.storage.synced.clone();
-        let lacks_document = image.document.is_none();
-        let start = Start {
-            network: self.network.clone(),
-            signer: machine.signer.clone(),
-            judge: Box::new(NoisyJudge {
-                host,
-                relay_stops: plan.relay_stops,
-                is_strict: plan.is_strict(),
-                draws: plan.draws,
-            }),
-            stored: image.records,
-            document: image.document,
-            seed: self.rng.random(),
-            now: machine.clocks(now),
+        own.fallbacks_answer = own.fallbacks_answer.min(now);
+        let lacks_document = own.machine.newest().is_none();
+        let judge = NoisyJudge {
+            host,
+            relay_stops: plan.relay_stops,
+            is_strict: plan.is_strict(),
+            draws: plan.draws,
         };
+        let (seed, clocks) = (self.rng.random(), own.clocks(now));
+        let start = own.machine.boot(&self.network, judge, seed, clocks);
         let (started, bill) = Bill::of(|| Authority::new(start));
-        let started = started.map(|authority| authority.with_merges(machine.merges.clone()));
+        let started = started.map(|authority| authority.with_merges(own.merges.clone()));
         let authority = Box::new(started.map_err(|error| {
             (
                 crate::Check::Robust,
                 format!("host {host} can't start: {error}"),
             )
         })?);
-        let machine = &self.facts.hosts[host];
-        let installed: Vec<_> = machine
+        let own = &self.facts.hosts[host];
+        let installed: Vec<_> = own
             .handovers
             .iter()
             .cloned()
             .map(Input::Handover)
-            .chain(machine.merge_order.clone().map(Some).map(Input::MergeOrder))
+            .chain(own.merge_order.clone().map(Some).map(Input::MergeOrder))
             .collect();
         let role = match plan.liars.contains(host) {
             true => {
                 let mut liar = Liar::new(authority, self.plot(host));
-                let stored = &self.facts.hosts[host].storage.synced.document;
+                let stored = &self.facts.hosts[host].machine.documents;
                 stored.iter().for_each(|document| liar.know(document));
                 Role::Liar(Box::new(match &plan.script {
                     Some(script) => liar.with_rules(&script.rules(), PREBUILT.next()),
@@ -120,7 +106,7 @@ impl World<'_> {
 
     fn plot(&self, host: usize) -> Plot {
         let (plan, signer) = (self.facts.plan, |host: usize| {
-            self.facts.hosts[host].signer.clone()
+            self.facts.hosts[host].machine.signer.clone()
         });
         let lies = plan.lies.clone();
         Plot {
@@ -142,10 +128,10 @@ impl World<'_> {
     }
 
     pub fn kill(&mut self, host: usize, downtime: Duration, restart: Restart) {
-        let (now, machine) = (self.facts.now, &mut self.facts.hosts[host]);
-        if machine.process.take().is_some() {
-            machine.storage.crash(&mut self.rng);
-            machine.troubles.push(now..Duration::MAX);
+        let (now, own) = (self.facts.now, &mut self.facts.hosts[host]);
+        if own.process.take().is_some() {
+            own.crash(&mut self.rng);
+            own.troubles.push(now..Duration::MAX);
             self.lines.close(host);
             self.log(host, || "dies".into());
             self.schedule(
@@ -183,24 +169,17 @@ impl World<'_> {
                 } else {
                     lanternway_liars::upgraded_merges()
                 };
-                self.kill(
-                    host,
-                    Duration::from_secs(1),
-                    Restart {
-                        reboots: false,
-                        disk: Disk::Kept,
-                    },
-                );
+                self.kill(host, Duration::from_secs(1), Restart::PROCESS);
             }
-            Fault::Snapshot { host } => self.facts.hosts[host].storage.take_snapshot(),
+            Fault::Snapshot { host } => self.facts.hosts[host].take_snapshot(),
             Fault::MergeOrder {
                 version,
                 installers,
             } => self.order_merge(version, installers),
             Fault::Pause { host } => {
-                let machine = &mut self.facts.hosts[host];
-                machine.paused_until = machine.paused_until.max(span.end);
-                machine.troubles.push(span.clone());
+                let own = &mut self.facts.hosts[host];
+                own.paused_until = own.paused_until.max(span.end);
+                own.troubles.push(span.clone());
             }
             Fault::HangUp { host, peers, every } if self.facts.now < span.end => {
                 self.hang_up(host, peers);
@@ -209,27 +188,28 @@ impl World<'_> {
             Fault::HangUp { .. } => {}
             Fault::Stall { host, peers } => self.stall(host, peers, !span.is_empty()),
             Fault::FullDisk { host } => {
-                let machine = &mut self.facts.hosts[host];
-                machine.full_until = machine.full_until.max(span.end);
+                let own = &mut self.facts.hosts[host];
+                own.full_until = own.full_until.max(span.end);
             }
             Fault::ClockStep { host, error_ms } => {
-                self.facts.hosts[host].clock_error_ms += error_ms;
+                self.facts.hosts[host].machine.clock_ahead_ms += error_ms;
                 self.facts.hosts[host].troubles.push(span.clone());
             }
             Fault::ClockJump { host, error_ms } => {
-                self.facts.hosts[host].clock_error_ms += error_ms
+                self.facts.hosts[host].machine.clock_ahead_ms += error_ms
             }
             Fault::NewKey { host, revokes } => {
-                let machine = &mut self.facts.hosts[host];
-                let old = machine.signer.certificate;
+                let own = &mut self.facts.hosts[host];
+                let old = own.machine.signer.certificate;
                 let revokes_below = if revokes {
                     old.serial + 1
                 } else {
                     old.revokes_below
                 };
-                machine.signer = testing::signer(&machine.identity, old.serial + 1, revokes_below);
-                machine.revocations.push((self.facts.now, revokes_below));
-                let input = Input::NewKey(machine.signer.clone());
+                own.machine.signer = testing::signer(&own.identity, old.serial + 1, revokes_below);
+                own.revocations.push((self.facts.now, revokes_below));
+                let input = Input::NewKey(own.machine.signer.clone());
+                self.checks.invariants.given(host, &input);
                 self.give(host, Duration::ZERO, input);
             }
             Fault::Handover {
@@ -248,7 +228,7 @@ impl World<'_> {
             Fault::Pause { host } => return self.step(host),
             Fault::Stall { host, peers } => self.stall(host, peers, false),
             Fault::ClockStep { host, error_ms } | Fault::ClockJump { host, error_ms } => {
-                self.facts.hosts[host].clock_error_ms -= error_ms
+                self.facts.hosts[host].machine.clock_ahead_ms -= error_ms
             }
             _ => {}
         }
@@ -271,7 +251,7 @@ impl World<'_> {
         );
         let needed = QUORUM + if is_up { founders.liars() } else { 0 };
         let members = (0..SEATS as u8).zip(&self.facts.hosts);
-        let holders = members.filter(|(_, host)| !host.signer.identity.is_vacant());
+        let holders = members.filter(|(_, host)| !host.machine.signer.identity.is_vacant());
         for (seat, host) in holders.take(needed) {
             order.approve(self.network.id(), Seat(seat), &host.identity);
         }
@@ -299,7 +279,7 @@ impl World<'_> {
                 seat: Seat(seat as u8),
                 member: Member {
                     peer: "127.0.0.1:2".into(),
-                    identity: facts.hosts[successor].signer.identity,
+                    identity: facts.hosts[successor].machine.signer.identity,
                     ..member
                 },
                 approvals: Vec::new(),
@@ -326,13 +306,10 @@ impl World<'_> {
             let earlier = facts.trust.handovers()[..epoch - 1].iter().cloned();
             facts.hosts[successor].handovers = earlier.map(Into::into).collect();
         }
-        let operators = &mut self.checks.operators;
         if replaces == Replaces::InTime {
-            operators
-                .withdrawn
-                .insert(facts.trust.handovers()[epoch - 1].digest());
+            (self.checks.operators.withdrawn).insert(facts.trust.handovers()[epoch - 1].digest());
         }
-        let is_too_late = operators.confirmed.contains_key(&draft.handover.epoch);
+        let is_too_late = self.checks.invariants.has_confirmed(draft.handover.epoch);
         if is_too_late {
             self.checks.counts.add(Counter::ReplacementsTooLate, 1);
         } else {
@@ -348,13 +325,7 @@ impl World<'_> {
         if is_new {
             self.schedule(
                 self.facts.now,
-                Happening::Start(
-                    successor,
-                    Restart {
-                        reboots: true,
-                        disk: Disk::Kept,
-                    },
-                ),
+                Happening::Start(successor, Restart::reboot(Disk::Kept)),
             );
         }
     }
@@ -362,14 +333,9 @@ impl World<'_> {
     /// The driver offers an installed hand-over again until a document has it.
     pub fn reinstall_handovers(&mut self) {
         for host in 0..HOSTS {
-            let machine = &self.facts.hosts[host];
-            let epoch = machine
-                .storage
-                .synced
-                .document
-                .as_ref()
-                .map_or(0, |document| document.unverified_body().handovers.len());
-            let pending: Vec<_> = machine
+            let own = &self.facts.hosts[host];
+            let epoch = (own.machine.newest()).map_or(0, |it| it.body().handovers.len());
+            let pending: Vec<_> = own
                 .handovers
                 .iter()
                 .filter(|ranked| ranked.handover.epoch.index() > epoch)

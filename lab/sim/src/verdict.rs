@@ -1,67 +1,8 @@
-//! What is checked, and how a check fails.
+//! How a check fails.
 
-/// What a run must satisfy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Check {
-    /// With every signature ever sent, and the liars' on everything, at most one document a period
-    /// has a quorum.
-    OneDocument,
-    /// The same for commit certificates, over all views and epochs.
-    OneDecision,
-    /// No honest authority signs two answers to one question, stamps for a period that it has voted
-    /// in, or acts in a committee that it released.
-    NoContradiction,
-    /// An honest authority signs only a decided document, and not after voting in a later period.
-    SignsInTurn,
-    /// An honest authority doesn't vote well before the true cut.
-    VotesInTime,
-    /// An honest authority is lost only with cause and not for long, and doesn't begin a new history while a
-    /// cache has the old one.
-    CatchesUp,
-    /// Whatever an honest vote or proposal names, every honest authority on that parent accepts.
-    VotesAreAccepted,
-    /// Honest authorities confirm and release one hand-over an epoch, and none that was replaced in time.
-    OneHandover,
-    /// An honest authority's revocation is in the next document that is owed, and nobody else
-    /// revokes its keys.
-    Revokes,
-    /// Every proof of equivocation verifies, and accuses a liar.
-    NoFalseAccusation,
-    /// What an honest authority publishes is newer than what it had, and a new client accepts it.
-    ClientAccepts,
-    /// Liars can't add, drop, revive, re-flag or re-weight a relay, or set a parameter.
-    HonestList,
-    /// Three honest openings among the merged votes draw a value, and it is the one that honest votes alone give.
-    RandomValue,
-    /// An honest origin's receipt verifies, and names no period after the next that it votes in.
-    TrueReceipt,
-    /// Whatever answers an agent is shown, it gets a higher revision than one that asked a skew and a second earlier.
-    TimeRises,
-    /// A receipt's upload is in every document from the period that it names, until its entry is dropped. Only a
-    /// retirement, or as high a revision from no earlier command, takes its place.
-    ReceiptHonoured,
-    /// An honest authority deletes its last copy of a stamped upload only once a final document has shown it, and then
-    /// only for a later upload of that relay, or 168 documents on.
-    StampsAreKept,
-    /// Six connected honest authorities all serve the document by the deadline.
-    OnTime,
-    /// If six connect only later in the round, the document follows within a round's length.
-    Recovers,
-    /// An origin among six connected honest authorities gives a receipt.
-    UploadSucceeds,
-    /// A /24 adds no more to deltas than is promised, and an honest operator's relays get in.
-    Budgets,
-    /// An honest origin answers each upload once, and in time.
-    Answers,
-    /// What an honest authority stores and holds in memory stays within its limits.
-    Space,
-    /// Each reading that a script limits is taken, and is within that limit.
-    Readings,
-    /// No panic, busy loop or unreadable message.
-    Robust,
-}
+use lanternway_world::Breach;
 
-pub(crate) type Verdict<T = ()> = Result<T, (Check, String)>;
+pub(crate) type Verdict<T = ()> = Result<T, Breach>;
 
 /// Fails the check, with the formatted detail, unless the condition holds.
 macro_rules! ensure {

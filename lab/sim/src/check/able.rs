@@ -10,7 +10,7 @@ use lanternway_protocol::Loss;
 
 use super::{documents::Documents, facts::Facts};
 use crate::{
-    Hosts,
+    ALL_HOSTS, Hosts,
     plan::{HOSTS, QUORUM, SEATS},
     verdict::{Verdict, ensure},
 };
@@ -40,7 +40,7 @@ struct Wait {
 
 impl Able {
     pub fn started(&mut self, facts: &Facts, host: usize) {
-        self.holding[host] = (facts.hosts[host].serves() > Period(0)).then_some(facts.now);
+        self.holding[host] = (facts.hosts[host].machine.serves() > Period(0)).then_some(facts.now);
     }
 
     pub fn published(&mut self, facts: &Facts, host: usize) {
@@ -72,7 +72,7 @@ impl Able {
 
     /// Those that have not been lost since then.
     pub fn remembering(&self, since: Duration) -> Hosts {
-        Hosts::ALL.filter(|host| self.waits_of(host, since).next().is_none())
+        ALL_HOSTS.filter(|host| self.waits_of(host, since).next().is_none())
     }
 
     fn waits_of(&self, host: usize, since: Duration) -> impl Iterator<Item = &Wait> {

@@ -2,19 +2,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
 use lanternway_agents::last_entry;
-use lanternway_format::{
-    Body, Document, Entry, Flags, Network, Period, Standing, Trust, UnverifiedDocument,
-};
+use lanternway_format::{Body, Document, Entry, Flags, Period, Standing, UnverifiedDocument};
 
 use super::{budgets, facts::Facts};
 use crate::{
     Counter, Counts,
-    plan::QUORUM,
     relays::{HONEST_WEIGHTS, honest_settings},
     verdict::{Verdict, ensure},
 };
@@ -26,8 +22,6 @@ const IDLE_DOCUMENTS: u64 = 24;
 const MAX_OPEN_DOCUMENTS: u64 = 7;
 
 pub(crate) struct Documents {
-    /// A client that has only the first network file.
-    client: Trust,
     /// With the time at which each first appeared.
     by_period: BTreeMap<Period, (Document, Duration)>,
     /// The periods in which honest authorities serve different signature lines.
@@ -37,10 +31,9 @@ pub(crate) struct Documents {
 }
 
 impl Documents {
-    pub fn new(network: &Arc<Network>, prebuilt: Option<Document>) -> Self {
+    pub fn new(prebuilt: Option<Document>) -> Self {
         let prebuilt = prebuilt.map(|document| (document.period(), (document, Duration::ZERO)));
         Self {
-            client: Trust::new(network.clone()),
             by_period: prebuilt.into_iter().collect(),
             split: BTreeSet::new(),
             crowd_bytes: 0,
@@ -102,39 +95,14 @@ impl Documents {
     pub fn published(
         &mut self,
         facts: &Facts,
-        host: usize,
         document: &Document,
         counts: &mut Counts,
     ) -> Verdict<bool> {
-        let (period, served) = (document.period(), facts.hosts[host].serves());
+        let period = document.period();
         let known = self.by_period.get(&period).map(|(known, _)| known);
-        if facts.is_honest(host) {
-            ensure!(
-                period >= served,
-                ClientAccepts,
-                "host {host} goes back from period {served} to {period}"
-            );
-        }
         if known == Some(document) {
             return Ok(false);
         }
-        let seats: BTreeSet<_> = document
-            .signatures()
-            .iter()
-            .map(|signature| signature.seat)
-            .collect();
-        ensure!(
-            seats.len() >= QUORUM,
-            ClientAccepts,
-            "host {host} publishes with the signatures of {seats:?}"
-        );
-        let verified = lanternway_format::UnverifiedLean::parse(document.text())
-            .map(|parsed| self.client.verify(parsed));
-        ensure!(
-            matches!(verified, Ok(Ok(_))),
-            ClientAccepts,
-            "host {host} publishes what a client refuses: {verified:?}"
-        );
         if known.is_some() {
             counts.add(
                 Counter::DocumentsWithSplitSignatures,

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use lanternway_format::{Handover, Period, Trust};
 
 use crate::{
-    Hosts, Plan,
+    ALL_HOSTS, Hosts, Plan,
     host::Host,
     plan::{HOSTS, QUORUM, SEATS},
     relays::Relays,
@@ -36,7 +36,7 @@ impl Facts<'_> {
             .extended(&chain)
             .expect("a quorum approved it");
         let mut committee = self.committees[epoch - 1];
-        let is_successor = |host: &Host| host.signer.identity == handover.member.identity;
+        let is_successor = |host: &Host| host.machine.signer.identity == handover.member.identity;
         committee[handover.seat.index()] = self
             .hosts
             .iter()
@@ -71,7 +71,7 @@ impl Facts<'_> {
     /// when some honest clock could open that round.
     pub(super) fn may_have_forgotten(&self, host: usize, period: Period) -> bool {
         let (plan, booted) = (self.plan, self.hosts[host].booted);
-        let honest = Hosts::ALL.filter(|it| self.is_honest(it)).iter();
+        let honest = ALL_HOSTS.filter(|it| self.is_honest(it)).iter();
         let fastest = honest.map(|it| plan.skews[it]).max().unwrap_or(0).max(0);
         // It goes by the fastest clock at worst, which it reads to within a trip.
         let error = Duration::from_millis(fastest as u64) + plan.latency;
@@ -90,7 +90,7 @@ impl Facts<'_> {
 
     /// For each honest host that was well throughout a span, those like it that it could reach, itself included.
     pub(super) fn reach(&self, during: &Range<Duration>) -> [Hosts; HOSTS] {
-        let well = Hosts::ALL.filter(|it| self.is_honest(it) && self.hosts[it].is_well(during));
+        let well = ALL_HOSTS.filter(|it| self.is_honest(it) && self.hosts[it].is_well(during));
         std::array::from_fn(|a| {
             well.filter(|b| well.contains(a) && (a == b || self.plan.is_sound((a, b), during)))
         })

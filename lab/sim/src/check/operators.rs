@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternway_format::{Digest, Document, Epoch, Period, Revoked, Trust, binary};
+use lanternway_format::{Digest, Document, Period, Revoked, Trust, binary};
 use lanternway_merge::Vote;
 use lanternway_protocol::{
     Certified, Evidence, StoragePlace, Topic,
@@ -18,9 +18,7 @@ pub(crate) struct Operators {
     accepted: BTreeSet<(Period, Digest)>,
     /// The evidence that has been checked.
     shown: BTreeSet<Digest>,
-    /// By the epoch that it starts, the hand-over that honest authorities confirm.
-    pub confirmed: BTreeMap<Epoch, Digest>,
-    /// Those that were replaced well before a document could name them.
+    /// The hand-overs that were replaced well before a document could name them.
     pub withdrawn: BTreeSet<Digest>,
 }
 
@@ -52,7 +50,7 @@ impl Operators {
         // For each named upload that its disk has, whether some certificate there proves it. Its
         // journal may have outlived its disk, so one that is absent is no fault.
         let mut proven = BTreeMap::new();
-        for ((place, key), stored) in &facts.hosts[host].storage.synced.records {
+        for ((place, key), stored) in &facts.hosts[host].machine.stored {
             if *place != StoragePlace::Disk || !key.starts_with("certificate-") {
                 continue;
             }
@@ -109,13 +107,7 @@ impl Operators {
     }
 
     /// Takes an honest authority's confirmation or release.
-    pub fn committed_to(&mut self, host: usize, epoch: Epoch, handover: Digest) -> Verdict {
-        let first = *self.confirmed.entry(epoch).or_insert(handover);
-        ensure!(
-            first == handover,
-            OneHandover,
-            "host {host} commits to {handover} for epoch {epoch}, and another to {first}"
-        );
+    pub fn committed_to(&self, host: usize, handover: Digest) -> Verdict {
         ensure!(
             !self.withdrawn.contains(&handover),
             OneHandover,
@@ -140,6 +132,7 @@ pub fn proposed(facts: &Facts, documents: &Documents, host: usize, proposal: &Pr
     let stranger = stranger(facts, parent);
     for vote in &proposal.votes {
         let identity = facts.hosts[facts.committees[vote.claim.epoch.index()][vote.seat().index()]]
+            .machine
             .signer
             .identity;
         ensure!(
@@ -157,7 +150,7 @@ pub fn published(facts: &Facts, document: &Document) -> Verdict {
     let body = document.body();
     for record in &body.keys {
         let host = facts.committees[body.epoch().index()][record.seat.index()];
-        let asked = facts.hosts[host].signer.certificate.revokes();
+        let asked = facts.hosts[host].machine.signer.certificate.revokes();
         ensure!(
             !facts.is_honest(host) || record.revoked_below <= asked,
             Revokes,

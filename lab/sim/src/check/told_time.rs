@@ -6,7 +6,7 @@ use lanternway_format::AuthoritiesTime;
 
 use super::{Checks, facts::Facts};
 use crate::{
-    Hosts,
+    ALL_HOSTS,
     plan::QUORUM,
     verdict::{Verdict, ensure},
 };
@@ -32,8 +32,9 @@ impl Checks {
         told: Option<(AuthoritiesTime, AuthoritiesTime)>,
     ) -> Verdict {
         let (plan, now) = (facts.plan, facts.now);
-        let is_wrong = |it| facts.is_honest(it) && facts.hosts[it].clock_error_ms != plan.skews[it];
-        let wrong = Hosts::ALL.filter(is_wrong).count();
+        let is_wrong =
+            |it| facts.is_honest(it) && facts.hosts[it].machine.clock_ahead_ms != plan.skews[it];
+        let wrong = ALL_HOSTS.filter(is_wrong).count();
         self.told_time.were_wrong_together |= wrong + plan.liars.count() >= QUORUM;
         if answers < ANSWERS {
             let owing = self.owing_receipts(facts, now, None);

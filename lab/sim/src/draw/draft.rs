@@ -10,13 +10,13 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Content, Disk, Hosts, Plan, Restart, Upload,
+    ALL_HOSTS, Content, Disk, Hosts, Plan, Restart, Upload,
     plan::{HOSTS, SEATS, cut},
     relays::RELAYS,
     schedule,
 };
 
-pub const EVERY_LINK: [Hosts; HOSTS] = [Hosts::ALL; HOSTS];
+pub const EVERY_LINK: [Hosts; HOSTS] = [ALL_HOSTS; HOSTS];
 
 pub const WIPE: Restart = Restart {
     reboots: true,

@@ -7,7 +7,7 @@ use rand::{Rng as _, seq::IteratorRandom as _};
 
 use super::draft::{Draw, WIPE};
 use crate::{
-    Class, Fault, Hosts, Replaces, Trigger,
+    ALL_HOSTS, Class, Fault, Hosts, Replaces, Trigger,
     plan::{HOSTS, SEATS, cut},
     schedule,
 };
@@ -117,7 +117,7 @@ impl Draw {
         );
         self.plan.skews =
             std::array::from_fn(|host| if slow.contains(host) { -half } else { half });
-        let left_out = Hosts::ALL
+        let left_out = ALL_HOSTS
             .filter(|host| host != leaver && !slow.contains(host) && !liars.contains(host));
         self.lose(
             cut(from) - Duration::from_secs(10)..cut(from),
@@ -129,7 +129,7 @@ impl Draw {
             let is_holder = |host| host == leaver || slow.contains(host);
             self.lose(
                 cut(from) - Duration::from_secs(10)..cut(from) + schedule().length / 4,
-                std::array::from_fn(|host| Hosts::ALL.filter(|_| is_holder(host))),
+                std::array::from_fn(|host| ALL_HOSTS.filter(|_| is_holder(host))),
                 &[Class::CatchUp, Class::Fetch, Class::Vote, Class::Propose],
             );
         }

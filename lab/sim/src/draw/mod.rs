@@ -18,7 +18,7 @@ use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Content, Fault, Hosts, Plan, Upload,
+    ALL_HOSTS, Content, Fault, Hosts, Plan, Upload,
     plan::{DIAL_INTERVAL, SEATS, cut},
     schedule,
 };
@@ -254,7 +254,7 @@ impl Draw {
                 .filter(|_| lies.contains(&Lie::HangUp))
                 .iter()
             {
-                let (peers, every) = (Hosts::ALL, DIAL_INTERVAL);
+                let (peers, every) = (ALL_HOSTS, DIAL_INTERVAL);
                 let span = cut(period)..cut(period.next());
                 (self.plan.faults).push((span, Fault::HangUp { host, peers, every }));
             }

@@ -7,7 +7,7 @@ use rand::Rng as _;
 
 use super::draft::{Draw, EVERY_LINK};
 use crate::{
-    Class, Hosts, LinkFault,
+    ALL_HOSTS, Class, Hosts, LinkFault,
     plan::{HOSTS, SEATS, cut},
     schedule,
 };
@@ -86,7 +86,7 @@ impl Draw {
 
     /// Only a few get the signatures, and they are then cut off for the start of the next round.
     pub(super) fn hide_document(&mut self, period: Period) {
-        let (all, count) = (Hosts::ALL, self.rng.random_range(0..3));
+        let (all, count) = (ALL_HOSTS, self.rng.random_range(0..3));
         let few: Hosts = self
             .some(all, count)
             .iter()
@@ -116,7 +116,7 @@ impl Draw {
     /// The links that a partition cuts: between two sides, one way between them, round one host, or
     /// a few single ones.
     fn links(&mut self) -> [Hosts; HOSTS] {
-        let all = Hosts::ALL;
+        let all = ALL_HOSTS;
         let (kind, count) = (self.rng.random_range(0..4), self.rng.random_range(1..HOSTS));
         let side = self.some(all, if kind == 2 { 1 } else { count });
         std::array::from_fn(|from| match kind {

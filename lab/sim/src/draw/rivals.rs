@@ -7,7 +7,7 @@ use rand::Rng as _;
 
 use super::draft::Draw;
 use crate::{
-    Class, Content, Disk, Fault, Hosts, LinkFault, Restart, Trigger, Upload,
+    ALL_HOSTS, Class, Content, Disk, Fault, Hosts, LinkFault, Restart, Trigger, Upload,
     plan::{QUORUM, SEATS, cut},
     relays::shared_key,
     schedule,
@@ -103,7 +103,7 @@ impl Draw {
         let is_lost = |from, to| from == origin && !peers.contains(to);
         let fault = LinkFault {
             links: std::array::from_fn(|a| {
-                Hosts::ALL.filter(|b| a != b && (is_lost(a, b) || is_lost(b, a)))
+                ALL_HOSTS.filter(|b| a != b && (is_lost(a, b) || is_lost(b, a)))
             }),
             only: vec![class],
             loss: 1.0,

@@ -7,9 +7,10 @@ use lanternway_format::{Digest, Fingerprint, Height, Period, SignedDescriptor, b
 use lanternway_protocol::{Stored, message::Certificate};
 
 use super::documents::Documents;
-use crate::verdict::{Verdict, ensure};
+use crate::{Breach, check::require};
 
-const DOCUMENTS_KEPT: u64 = 168;
+/// How many documents follow the first that shows an upload, of the 168 for which it is kept.
+const LATER_DOCUMENTS: u64 = 167;
 
 /// A relay, a rank, and a descriptor of that.
 type Upload = (Fingerprint, u64, Digest);
@@ -47,12 +48,13 @@ impl Stamped {
         old
     }
 
-    pub fn may_delete(
+    pub fn judge_deletion(
         &self,
         documents: &Documents,
         host: usize,
         (relay, rank, _): Upload,
-    ) -> Verdict {
+        breaches: &mut Vec<Breach>,
+    ) {
         let bodies = || documents.all().map(|it| it.body());
         let shown = bodies()
             .find(|it| it.shows_rank(relay, rank))
@@ -60,15 +62,15 @@ impl Stamped {
         let mut later = self.copies.range((relay, rank, Digest::default())..);
         let kept_for = match later.next().is_some_and(|(it, _)| it.0 == relay) {
             true => 0,
-            false => DOCUMENTS_KEPT,
+            false => LATER_DOCUMENTS,
         };
-        ensure!(
+        require!(
+            breaches,
             shown
                 .is_some_and(|since| bodies().any(|it| it.final_height() >= since.after(kept_for))),
             StampsAreKept,
             "host {host} deletes rank {rank} of {relay}, first shown at {shown:?}, and due to stay {kept_for} more"
         );
-        Ok(())
     }
 }
 
@@ -78,19 +80,17 @@ fn uploads_in(key: &str, value: &[u8]) -> Option<Vec<Upload>> {
         "reserve" => binary::open::<(Period, Height, Certificate)>(value).map(|it| it.2),
         _ => return None,
     };
-    let batch = certificate.expect("an honest record").batch;
+    // A test may have damaged the record.
+    let batch = certificate.ok()?.batch;
     let slots = batch.descriptors.into_iter().zip(batch.header.descriptors);
     let read = |(slot, digest): (Bytes, Digest)| {
         let descriptor = match Digest::of(&slot) == digest {
             true => SignedDescriptor::from_certificate(&slot, digest),
             false => SignedDescriptor::parse(slot),
         };
-        let descriptor = descriptor.expect("it was certified");
-        (
-            descriptor.profile().identity.id(),
-            descriptor.profile().rank(),
-            digest,
-        )
+        let descriptor = descriptor.ok()?;
+        let profile = descriptor.profile();
+        Some((profile.identity.id(), profile.rank(), digest))
     };
-    Some(slots.filter(|it| !it.0.is_empty()).map(read).collect())
+    slots.filter(|it| !it.0.is_empty()).map(read).collect()
 }

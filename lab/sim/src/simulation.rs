@@ -50,23 +50,24 @@ impl Plan {
     /// The same, with all that was measured. With a calibration, work that really takes longer than
     /// its price is charged in full, so the run can't be replayed exactly.
     pub fn play(&self, trace: bool, calibration: Option<&mut Calibration>) -> Outcome {
-        let mut world = World::new(self, trace, calibration);
-        let verdict = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
-            let text = panic.downcast_ref::<String>().map(String::as_str);
-            Err((
-                Check::Robust,
-                format!(
-                    "panic: {}",
-                    text.or(panic.downcast_ref().copied()).unwrap_or("?")
-                ),
-            ))
-        });
+        let mut simulation = Simulation::new(self, trace, calibration);
+        let verdict =
+            catch_unwind(AssertUnwindSafe(|| simulation.play())).unwrap_or_else(|panic| {
+                let text = panic.downcast_ref::<String>().map(String::as_str);
+                Err((
+                    Check::Robust,
+                    format!(
+                        "panic: {}",
+                        text.or(panic.downcast_ref().copied()).unwrap_or("?")
+                    ),
+                ))
+            });
         let liars =
-            (world.facts.hosts.iter()).filter_map(|host| match &host.process.as_ref()?.role {
+            (simulation.facts.hosts.iter()).filter_map(|host| match &host.process.as_ref()?.role {
                 Role::Liar(liar) => Some(liar.vocabulary()),
                 Role::Honest(_) => None,
             });
-        let readings = world.gauges.readings();
+        let readings = simulation.gauges.readings();
         let within = |(name, limit): (&String, &u64)| {
             let reading = readings.iter().find(|it| it.0 == name).map(|it| *it.1);
             let holds = reading.is_some_and(|it| it <= *limit);
@@ -80,12 +81,12 @@ impl Plan {
         let mut limits = self.script.iter().flat_map(|script| &script.at_most);
         let result = match verdict.and_then(|()| limits.try_for_each(within)) {
             Ok(()) => Ok(Report {
-                counts: world.checks.counts.clone(),
-                fingerprint: world.fingerprint.finish(),
+                counts: simulation.checks.counts.clone(),
+                fingerprint: simulation.fingerprint.finish(),
             }),
             Err((check, detail)) => Err(Failure {
                 check,
-                at: world.facts.now,
+                at: simulation.facts.now,
                 detail,
             }),
         };
@@ -93,13 +94,13 @@ impl Plan {
             result,
             readings,
             vocabulary: liars.flatten().collect(),
-            effort: world.gauges.effort,
-            is_cut_short: world.is_too_long(),
+            effort: simulation.gauges.effort,
+            is_cut_short: simulation.is_too_long(),
         }
     }
 }
 
-pub(crate) struct World<'a> {
+pub(crate) struct Simulation<'a> {
     pub facts: Facts<'a>,
     pub network: Arc<Network>,
     pub checks: Checks,
@@ -150,7 +151,7 @@ pub(crate) enum Happening {
     RoundEnds(Period),
 }
 
-impl<'a> World<'a> {
+impl<'a> Simulation<'a> {
     pub fn new(plan: &'a Plan, trace: bool, calibration: Option<&'a mut Calibration>) -> Self {
         let vacancy = |host| Member::vacancy(Seat(host as u8));
         let founders = TestNetwork::with(plan.schedule().genesis, plan.schedule().length, |file| {
@@ -163,15 +164,20 @@ impl<'a> World<'a> {
             .map(|host| Host::new(host, plan.skews[host]))
             .collect();
         for host in &mut hosts {
-            host.storage.synced.document = prebuilt.as_deref().cloned();
+            host.machine.documents.extend(prebuilt.clone());
         }
         for host in plan.vacant.iter() {
-            hosts[host].signer.identity = vacancy(host).identity;
+            hosts[host].machine.signer.identity = vacancy(host).identity;
         }
+        let liars = plan
+            .liars
+            .iter()
+            .map(|it| hosts[it].machine.signer.identity);
+        let checks = Checks::new(&network, prebuilt, liars);
         Self {
             identities: hosts
                 .iter()
-                .map(|host| host.signer.identity)
+                .map(|host| host.machine.signer.identity)
                 .zip(0..)
                 .collect(),
             facts: Facts {
@@ -182,7 +188,7 @@ impl<'a> World<'a> {
                 trust: Trust::new(network.clone()),
                 committees: vec![std::array::from_fn(|seat| seat)],
             },
-            checks: Checks::new(&network, prebuilt),
+            checks,
             gauges: Gauges::default(),
             diary: None,
             calibration,
@@ -204,16 +210,7 @@ impl<'a> World<'a> {
         let plan = self.facts.plan;
         for host in (0..SEATS).filter(|host| !plan.down.contains(*host)) {
             let delay = Duration::from_millis(self.rng.random_range(0..1000));
-            self.schedule(
-                delay,
-                Happening::Start(
-                    host,
-                    Restart {
-                        reboots: true,
-                        disk: Disk::Kept,
-                    },
-                ),
-            );
+            self.schedule(delay, Happening::Start(host, Restart::reboot(Disk::Kept)));
         }
         for (index, (Range { start, end }, _)) in plan.faults.iter().enumerate() {
             self.schedule(*start, Happening::Begin(index));
@@ -261,7 +258,7 @@ impl<'a> World<'a> {
         plan.script.is_some()
             && self.uploads.are_over()
             && ((0..SEATS).map(|seat| self.holder(seat)).filter(is_owing))
-                .all(|host| hosts[host].serves().0 >= plan.periods)
+                .all(|host| hosts[host].machine.serves().0 >= plan.periods)
     }
 
     /// Who holds a seat now, as a relay that follows the list knows.
