@@ -43,7 +43,7 @@ pub fn add_to(script: &mut Script, dice: &mut Dice, has_snapshots: bool) {
             add(
                 ms,
                 verb,
-                dice.some(1, Hosts(FOUNDERS.0 | FACES.0).without(THIEVES)),
+                dice.some(1, (FOUNDERS | FACES).without(THIEVES)),
                 relay,
             );
             ms += dice.pick(&[200, 700, 3000, 3000]);

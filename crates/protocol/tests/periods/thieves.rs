@@ -2,17 +2,15 @@
 
 use std::time::Duration;
 
-use lanternway_format::{
-    Digest, Document, Epoch, Period, Seat, UnverifiedDocument, VoidPeriods,
-    testing::{self, TestNetwork},
-};
+use lanternway_format::{Digest, Document, Epoch, Period, Seat, UnverifiedDocument, testing};
 use lanternway_protocol::{Claim, Input, Message, Signed, Topic, View, message::Proposal};
+use lanternway_world::Check;
 
 use crate::{
     check::{Fault, Faults, judge},
     play::*,
     script::*,
-    world::{GENESIS, PERIOD, World},
+    story::{PERIOD, Story},
 };
 
 /// Seats 4 to 6 are cut off. Five documents in a row revoke seat 0's first key, and only then do two seats begin
@@ -107,24 +105,19 @@ fn one_that_learns_of_two_thieves_prepares_nothing_that_they_got_prepared() {
 }
 
 /// The manual's steps for two chains. Returns what goes wrong once the periods from this one on are void.
-fn after_voiding(mut world: World, first: Period) -> Faults {
-    assert!(judge(&mut world).contains_key(&Fault::Stopped));
-    let (last, _) = *world.record.documents.keys().next_back().unwrap();
-    let void = vec![VoidPeriods { first, last }];
-    world.net = TestNetwork::with(GENESIS, PERIOD, |file| file.void = void);
-    let mut kept = std::mem::take(&mut world.record).documents;
-    kept.retain(|(period, _), _| *period < first);
-    kept.values().for_each(|it| world.record.published(it));
+fn after_voiding(mut story: Story, first: Period) -> Faults {
+    assert!(judge(&mut story).contains_key(&Fault::Stopped));
+    let last = story.checker.documents.newest().unwrap().period();
+    story.declare_void(first, last);
+    story.breaches.clear();
     for host in FOUNDERS.iter() {
-        let host = &mut world.hosts[host];
-        let is_archived = |it: &&Document| host.published.contains_key(&it.period());
-        let archived = kept.values().rfind(is_archived).or(kept.values().next());
-        (host.node, host.newest) = (None, archived.cloned());
+        story.stop(host);
+        (story.hosts[host].documents).retain(|it| it.period() < first);
     }
-    world.wait_until(world.time + PERIOD / 2);
-    world.make(one_move("heal -"));
-    let faults = judge(&mut world);
-    let newest = world.hosts[4].newest.as_ref().unwrap();
+    story.play_until(story.time() + PERIOD / 2);
+    story.make(one_move("heal -"));
+    let faults = judge(&mut story);
+    let newest = story.hosts[4].newest().unwrap();
     assert!(newest.body().revocations().any(|it| it.seat == Seat(0)));
     faults
 }
@@ -132,8 +125,8 @@ fn after_voiding(mut world: World, first: Period) -> Faults {
 #[test]
 #[ignore = "long"]
 fn they_publish_again_once_that_thiefs_periods_are_void() {
-    let world = after(&revoked_key_among_three("s"));
-    assert_eq!(after_voiding(world, Period(25)), Faults::new());
+    let story = after_excusing(Check::ALL, &revoked_key_among_three("s"));
+    assert_eq!(after_voiding(story, Period(25)), Faults::new());
 }
 
 /// Another operator publishes the revocation, and seat 0 gets its new key only after the heal.
@@ -170,19 +163,15 @@ fn a_thief_is_not_one_of_the_six_peers_that_a_lost_disk_needs() {
 /// these keys show those two a proposal that is no merge, and vouch for it. It revokes all keys of seats 2, 3 and 6.
 ///
 /// The liars and these thieves answer pings meanwhile. Returns the document, if the two sign it.
-fn invented_document(stolen: &[u8], thieves: &str) -> (World, Option<UnverifiedDocument>) {
-    let mut world = after(&format!(
+fn invented_document(stolen: &[u8], thieves: &str) -> (Story, Option<UnverifiedDocument>) {
+    let mut story = after(&format!(
         "start 19; 1 -20000 cut 45; 1 -20000 first 01236; 1 -20000 revoke 01; 6 -20000 first -
         6 -20000 second 45; 6 -20000 hide 45 63; 6 -20000 forget AB; 6 -20000 steal {thieves}"
     ));
-    world.tap = Some(Vec::new());
-    world.wait_until(world.cut(6) + Duration::from_secs(1));
-    let (net, period, parent) = (world.net.clone(), Period(25), Period(19));
-    let mut body = net.body(
-        period,
-        world.hosts[0].newest.as_ref(),
-        vec![testing::entry(666)],
-    );
+    story.tap = Some(Vec::new());
+    story.play_until(story.cut(6) + Duration::from_secs(1));
+    let (net, period, parent) = (story.net.clone(), Period(25), Period(19));
+    let mut body = net.body(period, story.hosts[0].newest(), vec![testing::entry(666)]);
     (body.keys.iter_mut())
         .filter(|it| [2, 3, 6].contains(&it.seat.0))
         .for_each(|it| {
@@ -201,9 +190,9 @@ fn invented_document(stolen: &[u8], thieves: &str) -> (World, Option<UnverifiedD
             |seat: &u8| claim.sign(&net.network, &net.signers[usize::from(*seat)], Seat(*seat));
         Vec::from_iter(stolen.iter().chain(&[7, 8]).map(sign))
     };
-    let with_honest = |world: &World, mut all: Vec<Signed>| {
+    let with_honest = |story: &Story, mut all: Vec<Signed>| {
         let topic = all[0].claim.topic;
-        let said = world.tap.iter().flatten().filter_map(|it| match it {
+        let said = story.tap.iter().flatten().filter_map(|it| match it {
             Message::Vote(vote) => Some(vote.signed),
             Message::Claim(signed) => Some(*signed),
             _ => None,
@@ -217,11 +206,11 @@ fn invented_document(stolen: &[u8], thieves: &str) -> (World, Option<UnverifiedD
     };
     let proposal = Proposal {
         signed: by_all(Topic::Proposal(View::FIRST), digest)[stolen.len()],
-        votes: with_honest(&world, by_all(Topic::Vote { parent }, Digest::default())),
+        votes: with_honest(&story, by_all(Topic::Vote { parent }, Digest::default())),
         justification: None,
     };
     for host in [4, 5] {
-        tell(&mut world, host, Message::Propose(proposal.clone()));
+        tell(&mut story, host, Message::Propose(proposal.clone()));
     }
     for (topic, subject) in [
         (
@@ -233,23 +222,23 @@ fn invented_document(stolen: &[u8], thieves: &str) -> (World, Option<UnverifiedD
     ] {
         for signed in by_all(topic, subject) {
             for host in [4, 5] {
-                tell(&mut world, host, Message::Claim(signed));
+                tell(&mut story, host, Message::Claim(signed));
             }
         }
-        world.wait_until(world.time + Duration::from_millis(200));
+        story.play_until(story.time() + Duration::from_millis(200));
     }
-    let signatures = with_honest(&world, by_all(Topic::Document, digest));
+    let signatures = with_honest(&story, by_all(Topic::Document, digest));
     let signatures = Vec::from_iter(signatures.iter().map(|it| it.endorsement));
     let is_signed = signatures.len() >= 6;
     (
-        world,
+        story,
         is_signed.then(|| document.with_signatures(signatures)),
     )
 }
 
 fn assert_nothing_is_invented(thieves: &str) {
-    let (world, document) = invented_document(&[0, 1], thieves);
-    let taken = document.map(|it| world.net.trust().verify(it).map(|it| it.period()));
+    let (story, document) = invented_document(&[0, 1], thieves);
+    let taken = document.map(|it| story.net.trust().verify(it).map(|it| it.period()));
     assert_eq!(taken, None, "what a new client makes of it");
 }
 
@@ -272,16 +261,16 @@ fn control_one_such_key_gets_none() {
 /// It passes today. It fails under a rule that asks for only four signatures by keys not known to be revoked.
 #[test]
 fn control_those_who_know_of_the_revocations_refuse_that_document() {
-    let (mut world, document) = invented_document(&[0, 1], "st");
+    let (mut story, document) = invented_document(&[0, 1], "st");
     let document = document.unwrap();
-    let mut client = world.net.trust();
-    client.learn(world.hosts[2].newest.as_ref().unwrap());
+    let mut client = story.net.trust();
+    client.learn(story.hosts[2].newest().unwrap());
     let client_takes = client.verify(document.clone()).is_ok();
-    (FOUNDERS.iter()).for_each(|host| world.give(host, Input::Document(document.clone())));
+    (FOUNDERS.iter()).for_each(|host| story.give(host, Input::Document(document.clone())));
     let is_it = |it: &Document| it.digest() == document.digest();
-    let informed = [0, 1, 2, 3, 6].map(|host| world.hosts[host].newest.as_ref().is_some_and(is_it));
-    world.make(one_move("heal -"));
-    let afterwards = judge(&mut world);
+    let informed = [0, 1, 2, 3, 6].map(|host| story.hosts[host].newest().is_some_and(is_it));
+    story.make(one_move("heal -"));
+    let afterwards = judge(&mut story);
     assert_eq!(
         (client_takes, informed),
         (false, [false; 5]),

@@ -65,7 +65,7 @@ fn a_batch_of_another_epoch_is_dropped() {
 #[test]
 fn relays_that_need_no_probe_are_accepted_wherever_they_stand_in_a_batch() {
     let mut rig = Rig::with(|body| list(body, 1..=2));
-    rig.reachable = None;
+    rig.world.are_relays_up = None;
     assert_eq!(rig.offer(&rig.batch(&rig.relays(0..=2))), Ok(0b110));
 }
 
@@ -87,7 +87,7 @@ fn one_bad_descriptor_does_not_spoil_its_batch() {
 #[test]
 fn it_tells_an_origin_when_it_accepts_nothing_of_a_batch() {
     let mut rig = Rig::new();
-    rig.reachable = Some(false);
+    rig.world.are_relays_up = Some(false);
     rig.offer(&rig.batch(&rig.relays([1]))).unwrap();
     rig.wait(RESEND);
     assert_eq!(
@@ -115,7 +115,7 @@ fn a_descriptors_signature_is_checked_once_however_many_origins_pass_it_on() {
 #[test]
 fn a_slow_probe_holds_up_the_rest_of_its_batch_for_250_ms_at_most() {
     let mut rig = Rig::with(|body| list(body, [0]));
-    rig.reachable = None;
+    rig.world.are_relays_up = None;
     let relays = [rig.revision(0, 2), rig.relay(1), rig.relay(2), rig.relay(3)];
     let batch = rig.batch(&relays);
     assert_eq!(rig.offer(&batch), Ok(0b0001));
@@ -130,7 +130,7 @@ fn a_slow_probe_holds_up_the_rest_of_its_batch_for_250_ms_at_most() {
 #[test]
 fn a_repeated_batch_is_answered_again_and_probed_once() {
     let mut rig = Rig::with(|body| list(body, [0]));
-    rig.reachable = None;
+    rig.world.are_relays_up = None;
     let batch = rig.batch(&[rig.revision(0, 2), rig.relay(1)]);
     for probes in [1, 0] {
         assert_eq!((rig.offer(&batch), rig.probes()), (Ok(1), probes));
@@ -140,7 +140,7 @@ fn a_repeated_batch_is_answered_again_and_probed_once() {
 #[test]
 fn a_relay_that_is_rejected_while_it_is_probed_is_not_accepted() {
     let mut rig = Rig::new();
-    rig.reachable = None;
+    rig.world.are_relays_up = None;
     let relays = rig.relays([1]);
     let batch = rig.batch(&relays);
     rig.offer(&batch).unwrap();

@@ -53,7 +53,10 @@ fn an_upload_is_a_descriptor_that_its_relay_signed() {
         bytes,
     })
     .unwrap();
-    assert_eq!(rig.replies[&0], Err(DescriptorError::TooShort(0).into()));
+    assert_eq!(
+        rig.world.replies[&0],
+        Err(DescriptorError::TooShort(0).into())
+    );
     let forged =
         (rig.relay(1).descriptor().clone()).sign(&rig.net.network, &testing::key("thief", 0));
     assert_eq!(
@@ -83,7 +86,7 @@ fn a_descriptor_is_dated_within_two_hours_of_the_authoritys_time() {
 fn a_key_is_probed_at_each_address_where_it_is_not_listed_as_running() {
     let mut rig = Rig::with(|body| list(body, [1]));
     assert_eq!(upload!(rig.relay(2)), None);
-    rig.reachable = Some(false);
+    rig.world.are_relays_up = Some(false);
     assert_eq!(upload!(rig.revision(1, 2)), None);
     assert_eq!(rig.probes(), 1);
     // One that answered once, and waits to be listed, may since have gone.
@@ -99,7 +102,7 @@ fn a_key_is_probed_at_each_address_where_it_is_not_listed_as_running() {
             Some(UploadError::Unreachable(address))
         );
     }
-    rig.reachable = Some(true);
+    rig.world.are_relays_up = Some(true);
     assert_eq!(
         upload!(rig.relay(3)),
         None,
@@ -113,7 +116,7 @@ fn a_former_tenant_spends_nothing_of_its_range_but_may_say_that_it_has_left() {
         list(body, [1]);
         (body.entries[0].flags, body.entries[0].idle_since) = (Flags::VALID, Some(body.height));
     });
-    rig.reachable = Some(false);
+    rig.world.are_relays_up = Some(false);
     let unreachable = Some(UploadError::Unreachable(
         rig.relay(1).profile().address().unwrap(),
     ));
@@ -131,7 +134,7 @@ fn a_former_tenant_spends_nothing_of_its_range_but_may_say_that_it_has_left() {
     };
     assert_eq!(upload!(rig.profile(1, with_a_price)), unreachable);
     assert_eq!(upload!(rig.revision(1, 5)), unreachable);
-    rig.reachable = Some(true);
+    rig.world.are_relays_up = Some(true);
     assert_eq!(upload!(rig.revision(1, 5)), None);
 }
 
@@ -329,9 +332,9 @@ fn an_origin_stops_a_quarter_short_of_the_budget_that_it_grants_its_peers() {
 #[test]
 fn a_relay_that_fails_its_probe_spends_no_budget() {
     let mut rig = with_burst(1);
-    rig.reachable = Some(false);
+    rig.world.are_relays_up = Some(false);
     assert!(!rig.accepts(&rig.relay(1)));
-    rig.reachable = Some(true);
+    rig.world.are_relays_up = Some(true);
     assert!(rig.accepts(&rig.relay(2)));
 }
 
@@ -384,11 +387,15 @@ fn an_upload_waits_four_seconds_for_its_neighbours() {
     let mut rig = with_burst(8);
     let tickets = rig.post(&rig.relays(1..=3));
     rig.wait(millis(100));
-    assert!(tickets.iter().all(|ticket| rig.replies[ticket].is_ok()));
+    assert!(
+        tickets
+            .iter()
+            .all(|ticket| rig.world.replies[ticket].is_ok())
+    );
     rig.script(1..=8, |peer| peer.accepts = false);
     let waiting = rig.post(&rig.relays(4..=5))[1];
-    rig.assert_after(millis(4000), |rig| rig.replies.contains_key(&waiting));
-    assert_eq!(rig.replies[&waiting], Err(UploadError::Full));
+    rig.assert_after(millis(4000), |rig| rig.world.replies.contains_key(&waiting));
+    assert_eq!(rig.world.replies[&waiting], Err(UploadError::Full));
 }
 
 #[test]
@@ -459,7 +466,7 @@ fn a_restart_refills_no_budget_and_charges_are_forgotten_with_their_certificates
         set(body, "narrow-rate-bytes", NEWCOMER_BYTES);
     });
     assert_eq!(accepted(&mut rig, 1..=7, true), 6);
-    rig.publish(|body| list(body, 0..=6));
+    rig.publish(|body| list(body, 1..=6));
     rig.pass(1);
     rig.restart();
     assert_eq!(accepted(&mut rig, 7..=12, true), 2);

@@ -6,7 +6,7 @@ use lanternway_protocol::StoragePlace::{Disk, Journal};
 use crate::{
     memory::{mark_as_copy, publish, with_confirmed_newcomer},
     relays::ALL,
-    rig::{twins::Nine, *},
+    rig::*,
 };
 
 const LEAVER: usize = 8;

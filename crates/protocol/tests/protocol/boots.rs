@@ -3,11 +3,7 @@
 use lanternway_format::{KeyCertificate, Timestamp};
 use lanternway_protocol::{COPIED_KEY, Message, StoragePlace};
 
-use crate::{
-    memory::*,
-    relays::ALL,
-    rig::{twins::Nine, *},
-};
+use crate::{memory::*, relays::ALL, rig::*};
 
 fn reboot(nine: &mut Nine, host: usize) {
     restore(nine, host, back_up(nine, host), false);
@@ -94,7 +90,7 @@ fn upgrade_and_restore(is_backup_of_0_4: bool, boots: usize) {
     }
     let mut backup = back_up(&nine, 0);
     if is_backup_of_0_4 {
-        mark_as_copy(&mut backup.0);
+        mark_as_copy(&mut backup.stored);
     }
     nine.split(&[&ALL[..6]]);
     (0..6).for_each(|host| nine.restart(host));

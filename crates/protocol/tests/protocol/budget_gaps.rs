@@ -12,7 +12,7 @@ use lanternway_protocol::{
 use crate::{
     admission::{NEWCOMER_BYTES, set},
     relays::{ALL, descriptor},
-    rig::{twins::Nine, *},
+    rig::*,
     senders::address,
 };
 
@@ -190,14 +190,14 @@ fn room_beside_refused(documents: u64, is_stranger: bool, answers: bool, policy:
         let refused = rig.profile(relay, |it| it.policy = policy.parse().unwrap());
         let own = refused.profile().address().map(|it| it.ip());
         rig.sender = if is_stranger { address(0, 1) } else { own };
-        rig.reachable = Some(answers);
+        rig.world.are_relays_up = Some(answers);
         match rig.upload(&refused).unwrap_err() {
             UploadError::Budget { .. } if answers => {}
             UploadError::Unreachable { .. } if !answers => {}
             other => panic!("{other}"),
         }
     }
-    rig.reachable = Some(true);
+    rig.world.are_relays_up = Some(true);
     rig.publish(|body| list(body, 1..4));
     rig.pass(documents - 1);
     rig.sender = None;

@@ -100,13 +100,13 @@ fn an_origin_refuses_a_relay_only_once_its_peers_have_counted_what_fills_the_bud
     rig.script(1..=8, |peer| peer.accepts = false);
     let tickets = rig.post(&rig.relays([1, 2]));
     rig.wait(millis(1000));
-    assert!(rig.replies.is_empty());
+    assert!(rig.world.replies.is_empty());
     let batch = rig.batches().remove(0);
     for seat in 1..=5 {
         rig.hear(seat, rig.accept(seat, &batch, 1)).unwrap();
     }
     rig.wait(millis(20));
-    assert!(rig.replies[&tickets[0]].is_ok());
-    let refusal = &rig.replies[&tickets[1]];
+    assert!(rig.world.replies[&tickets[0]].is_ok());
+    let refusal = &rig.world.replies[&tickets[1]];
     assert!(matches!(refusal, Err(UploadError::Budget { .. })));
 }

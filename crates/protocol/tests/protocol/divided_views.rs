@@ -12,15 +12,15 @@ use lanternway_protocol::{
 use crate::{rig::*, rounds::*};
 
 /// Seats 3 and 4 lie, and lead the first two views.
-const LIARS: [u8; 2] = [3, 4];
+const LIARS: [usize; 2] = [3, 4];
 /// It is honest, and can reach only the liars.
-const CUT_OFF: u8 = 8;
-const SIX: &[u8] = &[0, 1, 2, 5, 6, 7];
+const CUT_OFF: usize = 8;
+const SIX: &[usize] = &[0, 1, 2, 5, 6, 7];
 
-fn liars_vote(nine: &Nine, seat: u8) -> SignedVote {
-    let content = Vote::new(nine.net.signers[usize::from(seat)].certificate).encode(&[]);
-    let parent = Some(nine.first.id());
-    let subject = SignedVote::subject(Seat(seat), Period(ROUND), parent, &content);
+fn liars_vote(nine: &Nine, seat: usize) -> SignedVote {
+    let content = Vote::new(nine.net.signers[seat].certificate).encode(&[]);
+    let parent = Some(nine.first().id());
+    let subject = SignedVote::subject(Seat(seat as u8), Period(ROUND), parent, &content);
     let topic = Topic::Vote {
         parent: Period(START),
     };
@@ -31,7 +31,7 @@ fn liars_vote(nine: &Nine, seat: u8) -> SignedVote {
     }
 }
 
-fn liars_request(nine: &Nine, seat: u8, view: u64) -> ViewChange {
+fn liars_request(nine: &Nine, seat: usize, view: u64) -> ViewChange {
     let subject = Digest::of_value(&None::<(View, Digest)>);
     let request = Request {
         signed: nine.sign(seat, Topic::ViewChange(View(view)), subject),
@@ -57,6 +57,7 @@ fn overheard(nine: &Nine, view: u64, least: usize) -> Option<Vec<ViewChange>> {
 /// that request on to seat 0, with their own. Then they fall silent.
 fn divided_requests(slow_clock_ms: i64, liars_latency: Duration, passes_on: bool) {
     let mut nine = Nine::without(&LIARS, |seat| if seat == 7 { -slow_clock_ms } else { 0 });
+    nine.let_lie(&LIARS);
     nine.links = Box::new(move |from, to, _| match (from, to) {
         _ if LIARS.contains(&from) || LIARS.contains(&to) => Some(liars_latency),
         (CUT_OFF, _) | (_, CUT_OFF) => None,
@@ -95,7 +96,7 @@ fn divided_requests(slow_clock_ms: i64, liars_latency: Duration, passes_on: bool
     (changes.into_iter()).for_each(|it| nine.send(LIARS[0], 0, Message::ViewChange(it)));
 
     nine.wait_until(nine.cut(ROUND + 1) - SKEW);
-    let asked = |seat: &u8| {
+    let asked = |seat: &usize| {
         let sent = nine.heard.iter().rev().filter(|(from, ..)| from == seat);
         find!(sent, (_, _, Message::ViewChange(it)) => it.request.signed.claim.view().0)
     };

@@ -40,7 +40,7 @@ pub fn an_origin_passes_on_32768_descriptors_between_documents_or_four_for_each_
 #[test]
 fn an_origin_has_16384_descriptors_waiting_for_probes_at_a_peer() {
     let mut rig = Rig::new();
-    rig.reachable = None;
+    rig.world.are_relays_up = None;
     let slow = rig.relay(0);
     for number in 0..16_383 / 43 {
         let mut batch = rig.batch(&vec![slow.clone(); 44]);
@@ -89,7 +89,7 @@ fn one_origin_takes_what_is_listed_again_from_all_of_8000_relays_or_a_seventh_of
         let mut rig = Rig::with(|body| list(body, 0..listed));
         rig.post(&rig.relays(0..uploads));
         rig.wait(millis(5000));
-        let receipts = rig.replies.values().filter(|reply| reply.is_ok());
+        let receipts = rig.world.replies.values().filter(|reply| reply.is_ok());
         assert_eq!(receipts.count(), uploads as usize);
     }
 }

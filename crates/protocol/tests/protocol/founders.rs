@@ -3,11 +3,7 @@
 use lanternway_format::{Period, testing};
 use lanternway_protocol::{Event, Input, Loss, Message, UploadError};
 
-use crate::{
-    memory::of_0_3,
-    relays::*,
-    rig::{twins::Nine, *},
-};
+use crate::{memory::of_0_3, relays::*, rig::*};
 
 /// Those that are left when the last holders of an upload, seats 3 to 5, are cut off.
 const OTHERS: &[usize] = &[0, 1, 2, 6, 7, 8];
@@ -23,6 +19,7 @@ fn late() -> Nine {
     let mut nine = crate::memory::nine();
     nine.split(&[]);
     nine.wait(RESEND);
+    nine.forget_history();
     (0..9).for_each(|host| start_on_a_new_host(&mut nine, host));
     nine
 }
@@ -101,7 +98,7 @@ fn six_that_start_before_genesis_publish_at_genesis_and_then_give_receipts() {
 fn a_stamp_that_was_held_back_until_genesis_needs_no_more_answers() {
     let mut nine = Nine::before_genesis();
     meet(&mut nine, ALL);
-    nine.is_lost = |_, _, message| matches!(message, Message::AskBacking(_));
+    nine.lose(|_, _, message| matches!(message, Message::AskBacking(_)));
     // Its origin's next repeat, which would be stamped at once, comes 2.5 s after genesis.
     nine.wait_until(GENESIS - millis(3500));
     let ticket = nine.post(3, &retirement(&nine, 1));
@@ -117,6 +114,10 @@ fn replace_before_genesis(up: usize, new: usize) -> (Nine, bool) {
     let mut nine = Nine::before_genesis();
     meet(&mut nine, &ALL[..up]);
     let has_receipt = refusal(&mut nine, 1).is_none();
+    if new == OTHERS.len() {
+        // A whole quorum then remembers nothing.
+        nine.excuse(&[Check::ReceiptHonoured]);
+    }
     nine.split(&[OTHERS]);
     (OTHERS[..new].iter()).for_each(|host| start_on_a_new_host(&mut nine, *host));
     nine.wait_for_document();

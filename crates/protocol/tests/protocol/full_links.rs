@@ -71,7 +71,7 @@ fn an_upload_whose_sender_has_hung_up_is_not_passed_on() {
     rig.give(Input::HungUp { ticket }).unwrap();
     keep_reporting(&mut rig, 10_000, CALM, RESEND);
     assert_eq!(passed_on(&rig), 1);
-    assert_eq!(rig.replies[&ticket], Err(UploadError::NoQuorum));
+    assert_eq!(rig.world.replies[&ticket], Err(UploadError::NoQuorum));
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn nor_is_one_that_has_less_time_than_the_last_batch_took() {
     rig.wait(2 * PING);
     report(&mut rig, 0, CALM);
     let ticket = post(&mut rig, 1..2)[0];
-    rig.assert_after(2 * RESEND, |rig| rig.replies.contains_key(&ticket));
+    rig.assert_after(2 * RESEND, |rig| rig.world.replies.contains_key(&ticket));
 }
 
 #[test]

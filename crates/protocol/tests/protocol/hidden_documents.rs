@@ -9,8 +9,8 @@ use lanternway_protocol::{
 use crate::{rig::*, rounds::*};
 
 /// They lie.
-const LIARS: [u8; 2] = [3, 4];
-const SIX: &[u8] = &[0, 1, 2, 5, 6, 7];
+const LIARS: [usize; 2] = [3, 4];
+const SIX: &[usize] = &[0, 1, 2, 5, 6, 7];
 
 /// The document that five honest authorities have just signed, with the signature of seat 3 too.
 fn complete_in_secret(nine: &mut Nine, period: u64) -> Document {
@@ -34,6 +34,7 @@ fn complete_in_secret(nine: &mut Nine, period: u64) -> Document {
 /// starts. Returns half a period before the next cut, with that round and the documents.
 fn after_an_outage(outage: u64) -> (Nine, u64, Vec<Document>) {
     let mut nine = Nine::without(&[7, 8], |_| 0);
+    nine.let_lie(&LIARS);
     let is_honest = |seat| !LIARS.contains(&seat);
     nine.connect(move |from, to, it| !is_signature(it) || is_honest(from) && is_honest(to));
     let mut hidden = Vec::new();
@@ -60,7 +61,7 @@ fn shown_one_by_one(outage: u64) {
         let honest_leaders = |nine: &Nine| {
             let asked = |it: &Message| find!([it], Message::ViewChange(it) => it.request.signed.claim.view().0);
             let view = nine.heard_by(liar).filter_map(asked).max().unwrap_or(0);
-            let leaders = [view, view + 1].map(|view| ((period + view) % 9) as u8);
+            let leaders = [view, view + 1].map(|view| ((period + view) % 9) as usize);
             Some(leaders).filter(|leaders| leaders.iter().any(|it| SIX.contains(it)))
         };
         for leader in nine.wait_for(honest_leaders).into_iter().flatten() {
@@ -71,6 +72,17 @@ fn shown_one_by_one(outage: u64) {
         nine.wait(millis(400));
     }
     assert_on_time(&mut nine, period);
+    assert_one_is_taken(&nine, &hidden);
+}
+
+/// Otherwise the liars have shown them in vain, and the round was an ordinary one.
+#[track_caller]
+fn assert_one_is_taken(nine: &Nine, hidden: &[Document]) {
+    let has_taken = |seat: &usize| {
+        let published = &nine.hosts[*seat].published;
+        hidden.iter().any(|it| published.contains_key(&it.period()))
+    };
+    assert!(SIX.iter().any(has_taken));
 }
 
 #[track_caller]
@@ -103,7 +115,7 @@ fn hidden_documents_that_lying_leaders_vote_on_one_by_one_cost_no_deadline() {
     nine.wait_until(nine.cut(period));
     for (at, document) in hidden.iter().enumerate() {
         let (liar, parent) = (LIARS[at % 2], document.id());
-        let subject = SignedVote::subject(Seat(liar), Period(period), Some(parent), &[]);
+        let subject = SignedVote::subject(Seat(liar as u8), Period(period), Some(parent), &[]);
         let topic = Topic::Vote {
             parent: parent.period,
         };
@@ -119,6 +131,7 @@ fn hidden_documents_that_lying_leaders_vote_on_one_by_one_cost_no_deadline() {
         nine.wait(millis(400));
     }
     assert_on_time(&mut nine, period);
+    assert_one_is_taken(&nine, &hidden);
 }
 
 #[test]
@@ -128,7 +141,7 @@ fn six_of_whom_some_vote_on_a_hidden_document_are_on_time_after_two_silent_leade
         let (mut nine, period, hidden) = after_an_outage(8);
         nine.wait_until(nine.cut(period) - INSTANT);
         for seat in &SIX[..holders] {
-            nine.give(*seat, Input::Document((*hidden[3]).clone()));
+            nine.give_now(*seat, Input::Document((*hidden[3]).clone()));
         }
         assert_on_time(&mut nine, period);
     }
@@ -149,7 +162,7 @@ fn liars_that_are_ready_on_the_older_parent_and_then_stall_cost_no_deadline() {
         _ => true,
     });
     nine.wait_until(nine.cut(period) - INSTANT);
-    nine.give(0, Input::Document((*hidden[3]).clone()));
+    nine.give_now(0, Input::Document((*hidden[3]).clone()));
     assert_on_time(&mut nine, period);
 }
 

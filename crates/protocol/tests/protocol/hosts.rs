@@ -11,7 +11,7 @@ use lanternway_protocol::{
 use crate::{
     memory::{mark_as_copy, nine, publish},
     relays::*,
-    rig::{twins::Nine, *},
+    rig::*,
 };
 
 /// Starts a host with empty folders and a key of its own.

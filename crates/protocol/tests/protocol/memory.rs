@@ -2,11 +2,9 @@
 
 use lanternway_format::{Document, Epoch, Handover, testing};
 use lanternway_protocol::{Action, COPIED_KEY, Input, Message, StoragePlace, Stored, UploadError};
+use lanternway_world::{Backup, Disk, Restart};
 
-use crate::{
-    relays::*,
-    rig::{twins::Nine, *},
-};
+use crate::{relays::*, rig::*};
 
 const RECORDS_OF_0_4: [&str; 4] = ["memory", "marker", "witnessed", "registered"];
 
@@ -28,22 +26,17 @@ pub fn publish(nine: &mut Nine, hosts: &[usize]) -> bool {
     nine.newest(hosts[hosts.len() - 1]).period() > before
 }
 
-pub type Backup = (Stored, Vec<Document>);
-
 pub fn back_up(nine: &Nine, host: usize) -> Backup {
-    (
-        nine.hosts[host].stored.clone(),
-        nine.hosts[host].documents.clone(),
-    )
+    nine.hosts[host].back_up()
 }
 
-pub fn restore(nine: &mut Nine, host: usize, (mut old, documents): Backup, keeps_keys: bool) {
-    let own = &mut nine.hosts[host];
-    old.retain(|(place, _), _| *place != StoragePlace::Journal);
-    own.stored
-        .retain(|(place, _), _| keeps_keys && *place == StoragePlace::Keys);
-    old.append(&mut own.stored);
-    (own.stored, own.documents) = (old, documents);
+pub fn restore(nine: &mut Nine, host: usize, backup: Backup, keeps_keys: bool) {
+    let disk = if keeps_keys {
+        Disk::Old
+    } else {
+        Disk::Snapshot
+    };
+    nine.hosts[host].lose(Restart::reboot(disk), backup);
     nine.restart(host);
 }
 
@@ -51,14 +44,21 @@ pub fn restore(nine: &mut Nine, host: usize, (mut old, documents): Backup, keeps
 fn restored_beside_liars(keeps_keys: bool, edit: fn(&mut Stored)) -> bool {
     let mut nine = nine();
     let (old, mut backup) = (nine.newest(0), back_up(&nine, 0));
-    edit(&mut backup.0);
+    edit(&mut backup.stored);
     nine.split(&[&[0, 4, 5, 6, 7, 8]]);
     nine.receipt(4, &retirement(&nine, 1)).unwrap();
     let [seven, eight] = [7, 8].map(|seat| nine.twin(seat, &old));
     nine.split(&[&[0, 1, 2, 3, seven, eight]]);
     restore(&mut nine, 0, backup, keeps_keys);
+    // The caller judges that.
+    nine.excuse(&[Check::ReceiptHonoured]);
     nine.pass(2);
-    nine.newest(1).period() > old.period() && !shows_it(&nine.newest(1))
+    let is_lacking = nine.newest(1).period() > old.period() && !shows_it(&nine.newest(1));
+    assert_eq!(
+        nine.breaches.contains_key(&Check::ReceiptHonoured),
+        is_lacking
+    );
+    is_lacking
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn a_power_cut_between_the_first_count_and_its_marker_is_no_loss() {
     let mut nine = before_the_upgrade();
     (0..9).for_each(|host| nine.restart(host));
     nine.wait(RESEND);
-    let before = back_up(&nine, 0).0;
+    let before = back_up(&nine, 0).stored;
     nine.split(&[&ALL[..6]]);
     nine.wait(millis(3000));
     let stored = &mut nine.hosts[0].stored;
@@ -165,7 +165,10 @@ fn peers_expose_a_whole_disk_restore_however_long_it_was_away() {
 fn the_journal_exposes_a_restore_of_both_folders_even_within_the_period() {
     for periods in [0, 3] {
         let mut nine = nine();
-        let (mut old, documents) = back_up(&nine, 0);
+        let Backup {
+            stored: mut old,
+            documents,
+        } = back_up(&nine, 0);
         nine.receipt(0, &retirement(&nine, 1)).unwrap();
         nine.pass(periods);
         nine.split(&[&ALL[..6]]);
@@ -269,7 +272,7 @@ fn nine_that_all_start_as_lost_from_release_0_3_keep_their_receipts() {
     }
     (3..6).for_each(|host| nine.wipe(host));
     assert!(!publish(&mut nine, &ALL[..8]));
-    nine.is_lost = |from, _, message| from < 3 && message.round_claim().is_some();
+    nine.lose(|from, _, message| from < 3 && message.round_claim().is_some());
     assert!(publish(&mut nine, ALL));
     assert!(shows_it(&nine.newest(8)));
 }
@@ -277,6 +280,7 @@ fn nine_that_all_start_as_lost_from_release_0_3_keep_their_receipts() {
 fn founded_by_six() -> Nine {
     let mut nine = nine();
     nine.split(&[&ALL[..6]]);
+    nine.forget_history();
     for host in 0..9 {
         nine.hosts[host].stored.clear();
         nine.wipe(host);
@@ -327,14 +331,14 @@ fn a_stamp_from_just_before_a_loss_breaks_no_receipt() {
     let mut nine = nine();
     let old = nine.newest(0);
     let [seven, eight] = [7, 8].map(|seat| nine.twin(seat, &old));
-    nine.is_lost = |_, to, message| matches!(message, Message::Hold(_)) && [5, 6].contains(&to);
+    nine.lose(|_, to, message| matches!(message, Message::Hold(_)) && [5, 6].contains(&to));
     nine.split(&[&[0, 4, 5, 6, 7, 8], &[1, 2, 3, seven, eight]]);
     let ticket = nine.post(4, &retirement(&nine, 1));
     nine.wait(millis(500));
     nine.split(&[&[0, 1, 2, 3, 5, 6, seven, eight]]);
     nine.wipe(0);
     nine.wait(millis(3000));
-    nine.is_lost = |_, _, _| false;
+    nine.lose(|_, _, _| false);
     nine.split(&[&[4, 5, 6, 7, 8], &[0, 1, 2, 3, seven, eight]]);
     nine.wait(millis(3000));
     nine.pass(2);
@@ -365,7 +369,7 @@ fn a_loss_that_was_dated_by_a_clock_far_ahead_holds_stamps_back_no_longer_than_a
     reboot(&mut nine, 0);
     nine.split(&[ALL]);
     nine.pass(8);
-    nine.is_lost = |_, _, message| matches!(message, Message::AskBacking(_));
+    nine.lose(|_, _, message| matches!(message, Message::AskBacking(_)));
     nine.split(&[&ALL[..6]]);
     assert!(nine.receipt(2, &retirement(&nine, 1)).is_some());
 }
@@ -406,7 +410,7 @@ fn with_late_newcomer() -> (Nine, usize) {
 fn a_newcomer_that_has_lost_both_folders_before_its_first_vote_does_not_pass_for_new() {
     for is_wiped in [false, true] {
         let (mut nine, newcomer) = with_late_newcomer();
-        nine.is_lost = |from, _, message| from == 9 && message.round_claim().is_some();
+        nine.lose(|from, _, message| from == 9 && message.round_claim().is_some());
         let six = [newcomer, 0, 1, 2, 3, 4];
         nine.split(&[&six, &[newcomer, if is_wiped { 5 } else { 0 }]]);
         nine.wait(millis(12_000));
@@ -420,7 +424,7 @@ fn a_newcomer_that_has_lost_both_folders_before_its_first_vote_does_not_pass_for
         }
         nine.restart(newcomer);
         nine.give(newcomer, Input::Document((*nine.newest(0)).clone()));
-        nine.is_lost = |_, _, _| false;
+        nine.lose(|_, _, _| false);
         // The leaver has none of the stamps that the newcomer gave itself.
         nine.split(&[&six, &[newcomer, 8]]);
         nine.wait(millis(15_000));
@@ -440,7 +444,7 @@ fn a_newcomer_that_is_restored_from_before_its_seat_does_not_pass_for_new() {
         }
         let six = [newcomer, 0, 1, 2, 3, 4];
         if has_run {
-            nine.is_lost = |from, _, message| from == 9 && message.round_claim().is_some();
+            nine.lose(|from, _, message| from == 9 && message.round_claim().is_some());
             nine.split(&[&six, &[newcomer, 5]]);
             nine.wait(millis(12_000));
         }
@@ -448,7 +452,7 @@ fn a_newcomer_that_is_restored_from_before_its_seat_does_not_pass_for_new() {
         nine.hosts[newcomer].stored = backup;
         nine.restart(newcomer);
         nine.give(newcomer, Input::Document((*nine.newest(0)).clone()));
-        nine.is_lost = |_, _, _| false;
+        nine.lose(|_, _, _| false);
         nine.split(&[&six, &[newcomer, 8]]);
         nine.wait(millis(15_000));
         assert_eq!(nine.hosts[newcomer].awaited, has_run.then_some(1));
@@ -461,7 +465,7 @@ fn a_moved_newcomer_that_restarts_while_it_catches_up_still_counts_its_leaver() 
     for (is_reboot, takes_writes) in [(false, true), (true, true), (false, false)] {
         let (mut nine, newcomer) = with_late_newcomer();
         let mut moved = back_up(&nine, newcomer);
-        mark_as_copy(&mut moved.0);
+        mark_as_copy(&mut moved.stored);
         restore(&mut nine, newcomer, moved, false);
         nine.give(newcomer, Input::Document((*nine.newest(0)).clone()));
         let six = [newcomer, 0, 1, 2, 3, 4];
@@ -580,6 +584,8 @@ fn a_backup_that_is_restored_after_all_started_empty_waits_for_a_silent_fallback
 #[test]
 fn six_operators_can_go_on_without_that_fallback_and_the_rest_follow() {
     let (mut nine, _) = all_come_back_old(9);
+    // The order gives up what only the fallback holds.
+    nine.excuse(&[Check::FinalStays]);
     (0..6).for_each(|host| nine.give(host, Input::GoOnWithoutPeers));
     assert!(publish(&mut nine, ALL));
     assert!(publish(&mut nine, &ALL[3..]));

@@ -9,7 +9,7 @@ use crate::{
     founders::start_on_a_new_host,
     memory::{back_up, restore},
     relays::*,
-    rig::{twins::Nine, *},
+    rig::*,
     rounds::secs,
 };
 
@@ -82,10 +82,10 @@ fn have_stamped(nine: &mut Nine, hosts: &[usize], batch: Batch) {
 
 /// Only seat 0 gets its certificate, and is then cut off until that has expired.
 fn strand(nine: &mut Nine, upload: &SignedDescriptor) {
-    nine.is_lost = |from, _, it| from == 0 && !matches!(it, Message::Admit(_));
+    nine.lose(|from, _, it| from == 0 && !matches!(it, Message::Admit(_)));
     assert_eq!(nine.receipt(0, upload), None);
     nine.split(&[&ALL[1..]]);
-    nine.is_lost = |_, _, _| false;
+    nine.lose(|_, _, _| false);
     nine.pass(14);
 }
 
@@ -164,6 +164,7 @@ fn a_late_upload_undoes_no_later_receipt() {
     let [seven, eight] = [7, 8].map(|seat| nine.twin(seat, &old));
     nine.split(&[&[0, 1, 2, 3, seven, eight]]);
     restore(&mut nine, 0, backup, false);
+    nine.excuse(Check::AFTER_A_THIRD_FAULT);
     nine.pass(2);
     let farewell = farewell(&nine, 0);
     nine.receipt(1, &farewell).unwrap();
@@ -219,7 +220,7 @@ fn twins_cost_no_other_relay_its_receipt_in_the_founding() {
     nine.split(&[&[0, 1, 2]]);
     nine.post(0, &one);
     nine.wait(secs(1));
-    nine.is_lost = |from, _, it| from == 0 && matches!(it, Message::Admit { .. });
+    nine.lose(|from, _, it| from == 0 && matches!(it, Message::Admit { .. }));
     nine.split(&[ALL]);
     let others = [5, 6].map(|relay| descriptor(&nine, relay, |_| {}));
     // The first begins a batch, and the next two wait for the one after it.

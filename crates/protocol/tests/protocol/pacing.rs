@@ -45,10 +45,10 @@ fn longest(rig: &Rig, relays: Range<u32>) -> Vec<SignedDescriptor> {
 fn an_origin_has_48_kb_under_way_and_the_rest_wait_ten_seconds() {
     let mut rig = unanswered(1000);
     rig.post(&revisions(&rig, 0..1000));
-    rig.assert_after(millis(10_000), |rig| !rig.replies.is_empty());
+    rig.assert_after(millis(10_000), |rig| !rig.world.replies.is_empty());
     assert_passed_on(&rig, 48_000);
     assert_eq!(
-        count!(rig.replies.values(), Err(UploadError::NoQuorum)),
+        count!(rig.world.replies.values(), Err(UploadError::NoQuorum)),
         1000
     );
 }
@@ -60,7 +60,7 @@ fn the_ten_seconds_of_an_upload_cover_both_its_queue_and_its_batch() {
     rig.wait(millis(5000));
     let last = rig.revision(1000, 2);
     rig.post([&last]);
-    rig.assert_after(millis(10_000), |rig| rig.replies.len() == 1001);
+    rig.assert_after(millis(10_000), |rig| rig.world.replies.len() == 1001);
     let has_last = |batch: &Batch| batch.descriptors.contains(last.bytes());
     assert!(rig.batches().iter().any(has_last));
 }
@@ -98,7 +98,7 @@ fn time_for_8000(round_trip: Duration) -> Duration {
     rig.script(1..=8, |peer| peer.stamps = false);
     let (start, mut answers) = (rig.time(), VecDeque::new());
     rig.post(&revisions(&rig, 0..8000));
-    while rig.replies.len() < 8000 {
+    while rig.world.replies.len() < 8000 {
         for action in mem::take(&mut rig.actions) {
             let Action::Send { to, bytes, .. } = action else {
                 continue;
@@ -115,7 +115,7 @@ fn time_for_8000(round_trip: Duration) -> Duration {
         let due = answers.partition_point(|(at, _)| *at <= rig.time());
         rig.give_all(answers.drain(..due).map(|(_, answer)| answer));
     }
-    assert!(rig.replies.values().all(Result::is_ok));
+    assert!(rig.world.replies.values().all(Result::is_ok));
     rig.time().since(start)
 }
 
@@ -243,9 +243,9 @@ fn a_copy_that_waits_behind_a_flood_does_not_hold_back_the_relays_own_upload() {
     rig.sender = address(100, 1);
     let own = rig.post([&key])[0];
     rig.wait(2 * RESEND);
-    assert!(rig.replies[&own].is_ok() && !rig.replies.contains_key(&copy));
+    assert!(rig.world.replies[&own].is_ok() && !rig.world.replies.contains_key(&copy));
     rig.wait(2 * PING);
-    assert_eq!(rig.replies[&copy], rig.replies[&own]);
+    assert_eq!(rig.world.replies[&copy], rig.world.replies[&own]);
 }
 
 /// While a peer is silent no share is given back.
@@ -273,8 +273,8 @@ fn one_range_with_the_longest_descriptors_delays_another_by_one_batch_at_the_cut
             .descriptors
             .contains(&other.digest())
     );
-    assert!(matches!(rig.replies.get(&ticket), Some(Ok(_))));
-    assert!(flood.iter().any(|it| !rig.replies.contains_key(it)));
+    assert!(matches!(rig.world.replies.get(&ticket), Some(Ok(_))));
+    assert!(flood.iter().any(|it| !rig.world.replies.contains_key(it)));
 }
 
 #[test]
@@ -290,7 +290,10 @@ fn ranges_that_come_one_after_another_do_not_use_up_an_origins_share() {
     for relay in 1290..1300 {
         let ticket = rig.post([&new_key(&rig, relay, 2)])[0];
         rig.wait(2 * RESEND);
-        assert!(matches!(rig.replies.get(&ticket), Some(Ok(_))), "{relay}");
+        assert!(
+            matches!(rig.world.replies.get(&ticket), Some(Ok(_))),
+            "{relay}"
+        );
     }
 }
 
@@ -304,7 +307,7 @@ fn a_steady_trickle_goes_in_a_batch_every_300_ms_once_eight_have_gone_sooner() {
     }
     assert_eq!(rig.batches().len(), 8 + 6000 / 300 + 1);
     rig.wait(millis(300));
-    assert!(tickets.iter().all(|it| rig.replies[it].is_ok()));
+    assert!(tickets.iter().all(|it| rig.world.replies[it].is_ok()));
 }
 
 /// Liars can tell the origin of its uploads and not its peers, so that only it gives the share back.

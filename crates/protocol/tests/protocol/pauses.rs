@@ -2,20 +2,21 @@
 
 use std::time::Duration;
 
-use lanternway_protocol::StoragePlace::Journal;
+use lanternway_world::{Backup, Disk, Restart};
 
 use crate::{rig::*, rounds::DEADLINE};
 
 const PAUSE: Duration = PERIOD.saturating_mul(2);
 
 /// Starts a seat again, without its journal if it reboots.
-fn start_again(nine: &mut Nine, seat: u8, reboots: bool) {
-    (nine.host(seat).stored).retain(|(place, _), _| !reboots || *place != Journal);
-    nine.start(seat, nine.net.signers[usize::from(seat)].clone());
+fn start_again(nine: &mut Nine, seat: usize, reboots: bool) {
+    let disk = Disk::Kept;
+    nine.hosts[seat].lose(Restart { reboots, disk }, Backup::default());
+    nine.start(seat);
 }
 
 /// So many seats run. Seat 0 is paused, and all its peers restart or reboot as the pause ends.
-fn paused_while_peers_start(running: u8, reboots: bool) -> Nine {
+fn paused_while_peers_start(running: usize, reboots: bool) -> Nine {
     let mut nine = Nine::without(&Vec::from_iter(running..9), |_| 0);
     nine.wait(PERIOD);
     assert_eq!(nine.newest_periods()[0], START + 1);
@@ -29,7 +30,7 @@ fn paused_while_peers_start(running: u8, reboots: bool) -> Nine {
 /// The first six seats serve the fifth period from now by its deadline.
 #[track_caller]
 fn assert_six_are_on_time(nine: &mut Nine) {
-    let period = nine.schedule().round_at(nine.time).0 + 5;
+    let period = nine.schedule().round_at(nine.time()).0 + 5;
     nine.wait_until(nine.cut(period) + DEADLINE);
     assert_eq!(
         nine.newest_periods()[..6],
@@ -56,11 +57,11 @@ fn five_that_start_under_a_bad_time_server_do_not_take_the_sixth_with_them() {
     for reboots in [false, true] {
         let mut nine = Nine::without(&[6, 7, 8], |_| 0);
         nine.wait(PERIOD);
-        (0..6).for_each(|seat| nine.host(seat).clock_ahead_ms = PAUSE.as_millis() as i64);
+        (0..6).for_each(|seat| nine.hosts[seat].clock_ahead_ms = PAUSE.as_millis() as i64);
         (1..6).for_each(|seat| start_again(&mut nine, seat, reboots));
         nine.heal();
         nine.wait(5 * PERIOD);
-        let round = nine.schedule().round_at(nine.time).0;
+        let round = nine.schedule().round_at(nine.time()).0;
         assert!(nine.newest_periods().iter().all(|it| *it <= round));
     }
 }
@@ -81,11 +82,11 @@ fn five_that_reboot_under_a_bad_time_server_in_an_outage_do_not_take_the_sixth_w
     let mut nine = Nine::without(&[6, 7, 8], |_| 0);
     nine.connect(|_, _, _| false);
     nine.wait(2 * PERIOD);
-    (0..6).for_each(|seat| nine.host(seat).clock_ahead_ms = PERIOD.as_millis() as i64);
+    (0..6).for_each(|seat| nine.hosts[seat].clock_ahead_ms = PERIOD.as_millis() as i64);
     (1..6).for_each(|seat| start_again(&mut nine, seat, true));
     nine.heal();
     nine.wait(5 * PERIOD);
-    let round = nine.schedule().round_at(nine.time).0;
+    let round = nine.schedule().round_at(nine.time()).0;
     assert!(nine.newest_periods().iter().all(|it| *it <= round));
 }
 
@@ -110,7 +111,7 @@ fn booted_ahead(lead: Duration) -> Nine {
     let mut nine = Nine::without(&[6, 7, 8], |_| 0);
     for lead in [lead, Duration::ZERO] {
         for seat in 0..6 {
-            nine.host(seat).clock_ahead_ms = lead.as_millis() as i64;
+            nine.hosts[seat].clock_ahead_ms = lead.as_millis() as i64;
             start_again(&mut nine, seat, true);
         }
         nine.heal();

@@ -126,7 +126,7 @@ fn one_that_finds_itself_lost_backs_no_stamp() {
 fn one_that_finds_itself_lost_during_a_probe_accepts_nothing() {
     for is_lost in [false, true] {
         let mut rig = Rig::with(in_production);
-        rig.reachable = None;
+        rig.world.are_relays_up = None;
         let relay = rig.relay(100);
         let batch = rig.batch(std::slice::from_ref(&relay));
         assert_eq!((rig.offer(&batch), rig.probes()), (Ok(0), 1));

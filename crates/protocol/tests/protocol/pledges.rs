@@ -49,8 +49,8 @@ const LAST_SIX: &[usize] = &[0, 1, 2, 3, 4, NEWCOMER];
 
 /// Seat 8 is dead, and is handed over. Once that is released three more go down, which leaves five members
 /// and the newcomer. These seats then restart, before the new committee's first round.
-fn last_six(seats: &[usize], keeps_journal: bool) -> twins::Nine {
-    let mut nine = twins::Nine::with(|_| {});
+fn last_six(seats: &[usize], keeps_journal: bool) -> Nine {
+    let mut nine = Nine::with(|_| {});
     let (rig, identity) = (Rig::new(), testing::key("newcomer", 0));
     let handover = Handover {
         member: testing::member(9, &identity),
@@ -75,19 +75,19 @@ fn last_six(seats: &[usize], keeps_journal: bool) -> twins::Nine {
 }
 
 /// Seat 5 lets the newcomer catch up. It passes on nothing else, such as releases that the six had forgotten.
-fn add_sixth_peer(nine: &mut twins::Nine) {
-    nine.is_lost = |from, _, message| {
+fn add_sixth_peer(nine: &mut Nine) {
+    nine.lose(|from, _, message| {
         from == 5
             && !matches!(
                 message,
                 Message::Holdings { .. } | Message::HoldingsAndAccepted { .. }
             )
-    };
+    });
     nine.split(&[LAST_SIX, &[5, NEWCOMER]]);
 }
 
 /// The period and epoch of the newest document of each of the six.
-fn newest_of_six(nine: &twins::Nine) -> Vec<(u64, Epoch)> {
+fn newest_of_six(nine: &Nine) -> Vec<(u64, Epoch)> {
     let newest = LAST_SIX.iter().map(|host| nine.newest(*host));
     Vec::from_iter(newest.map(|it| (it.period().0, it.body().epoch())))
 }
@@ -187,7 +187,7 @@ fn without_a_document_it_asks_the_newest_committee_that_it_knows_for_one() {
 fn after(rehearsal: Rig) -> Rig {
     let net = TestNetwork::with(GENESIS, PERIOD, |file| file.name = "real".parse().unwrap());
     let mut rig = Rig::stopped_in(net, START, |_| {});
-    rig.stored = rehearsal.stored;
+    rig.stored = rehearsal.stored.clone();
     rig.stored.retain(|(place, _), _| *place == Keys);
     rig.restart();
     rig

@@ -57,9 +57,9 @@ fn six_acceptances_certify_an_upload_and_six_stamps_acknowledge_it() {
     assert_eq!(certificates(&rig), []);
     hear_acceptances(&mut rig, [5], &batch, 1);
     hear_stamps(&mut rig, [1, 2, 3, 4, 4], NEXT);
-    assert!(rig.replies.is_empty());
+    assert!(rig.world.replies.is_empty());
     hear_stamps(&mut rig, [5], NEXT);
-    assert!(rig.replies[&1].is_ok());
+    assert!(rig.world.replies[&1].is_ok());
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn relays_that_answer_probes_one_by_one_draw_six_certificates_and_each_is_in_one
     let all = certificates(&rig);
     let slots = all.iter().flat_map(|it| &it.batch.descriptors);
     assert_eq!((all.len(), count!(slots, it if !it.is_empty())), (6, 64));
-    assert_eq!(rig.replies.values().flatten().count(), 64);
+    assert_eq!(rig.world.replies.values().flatten().count(), 64);
 }
 
 #[test]
@@ -85,8 +85,8 @@ fn stamps_for_a_later_period_count_only_once_the_origin_has_voted() {
     rig.post([&relay]);
     hear_stamps(&mut rig, 1..=3, NEXT.next());
     hear_stamps(&mut rig, 4..=7, NEXT);
-    rig.assert_after(RESEND, |rig| !rig.replies.is_empty());
-    let receipt = rig.replies[&1].as_ref().unwrap();
+    rig.assert_after(RESEND, |rig| !rig.world.replies.is_empty());
+    let receipt = rig.world.replies[&1].as_ref().unwrap();
     assert_eq!(receipt.verify(&rig.trust, relay.digest()), Ok(NEXT.next()));
     assert_eq!(
         count!(&receipt.stamps, stamp if stamp.from == NEXT),
@@ -104,7 +104,7 @@ fn a_receipt_that_waits_for_the_origins_vote_leaves_after_that_is_stored_and_sen
     rig.post(&rig.relays([0]));
     hear_stamps(&mut rig, 1..=8, NEXT.next());
     rig.forget();
-    rig.assert_after(millis(30), |rig| !rig.replies.is_empty());
+    rig.assert_after(millis(30), |rig| !rig.world.replies.is_empty());
     let step = |action: &Action| match action {
         Action::Store { key, .. } if key == "vote" => Some("stored"),
         Action::Send { bytes, .. } => find!(Message::decode(bytes), Message::Vote(_) => "sent"),
@@ -160,7 +160,7 @@ fn a_peer_can_not_take_back_an_acceptance_or_a_stamp() {
     hear_stamps(&mut rig, [1], NEXT);
     hear_stamps(&mut rig, [1], NEXT.next());
     hear_stamps(&mut rig, 2..=5, NEXT);
-    assert_eq!(rig.replies.values().flatten().count(), 2);
+    assert_eq!(rig.world.replies.values().flatten().count(), 2);
 }
 
 #[test]
@@ -169,14 +169,14 @@ fn certified_uploads_wait_100_ms_for_the_rest_of_their_batch() {
     hear_acceptances(&mut rig, 1..=5, &batch, 0b10);
     rig.assert_after(millis(100), |rig| !certificates(rig).is_empty());
     hear_stamps(&mut rig, 1..=5, NEXT);
-    assert_eq!(Vec::from_iter(rig.replies.keys()), [&2]);
+    assert_eq!(Vec::from_iter(rig.world.replies.keys()), [&2]);
     hear_acceptances(&mut rig, [6], &batch, 0b10);
     rig.wait(GRACE);
     assert_eq!(certificates(&rig).len(), 1);
     hear_acceptances(&mut rig, 1..=5, &batch, 0b11);
     hear_stamps(&mut rig, 1..=5, NEXT);
     assert!(
-        rig.replies[&1]
+        rig.world.replies[&1]
             .as_ref()
             .unwrap()
             .covers(batch.header.descriptors[0])
@@ -201,8 +201,8 @@ fn it_asks_again_only_those_who_have_not_answered_and_ever_less_often() {
 #[test]
 fn without_a_quorum_an_upload_is_refused_after_ten_seconds() {
     let (mut rig, _) = offering(1);
-    rig.assert_after(millis(10_000), |rig| !rig.replies.is_empty());
-    assert_eq!(rig.replies[&1], Err(UploadError::NoQuorum));
+    rig.assert_after(millis(10_000), |rig| !rig.world.replies.is_empty());
+    assert_eq!(rig.world.replies[&1], Err(UploadError::NoQuorum));
 }
 
 #[test]
@@ -211,8 +211,8 @@ fn a_repeated_upload_costs_the_peers_nothing_until_two_documents_later() {
     let relay = rig.relay(1);
     rig.post([&relay, &relay]);
     assert_eq!(rig.batches()[0].descriptors.len(), 1);
-    let first = rig.replies[&1].clone();
-    assert_eq!((first.is_ok(), &rig.replies[&2]), (true, &first));
+    let first = rig.world.replies[&1].clone();
+    assert_eq!((first.is_ok(), &rig.world.replies[&2]), (true, &first));
     for is_same in [true, true, false] {
         assert_eq!(rig.upload(&relay) == first, is_same);
         rig.pass(1);
@@ -246,5 +246,8 @@ fn uploads_under_way_at_a_handover_start_again_in_the_new_committee() {
     rig.script(1..=8, |peer| peer.accepts = true);
     rig.publish_handover();
     rig.wait(GRACE);
-    assert_eq!(rig.replies[&1].as_ref().unwrap().batch.epoch, Epoch(1));
+    assert_eq!(
+        rig.world.replies[&1].as_ref().unwrap().batch.epoch,
+        Epoch(1)
+    );
 }

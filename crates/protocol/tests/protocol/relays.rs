@@ -4,10 +4,7 @@ use lanternway_format::{
     Body, Profile, SignedDescriptor, Standing, admission::MAX_DATE_ERROR, testing,
 };
 
-use crate::{
-    admission::set,
-    rig::{twins::Nine, *},
-};
+use crate::{admission::set, rig::*};
 
 pub const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7, 8];
 

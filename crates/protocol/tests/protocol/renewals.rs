@@ -157,14 +157,14 @@ fn a_renewal_pays_like_any_upload_and_waits_for_its_budget() {
 fn a_renewal_needs_a_probe_once_its_entry_would_have_been_dropped_without_one() {
     let mut rig = Rig::new();
     let [first, second] = [1, 2].map(|it| certified(&rig, rig.relay(it)));
-    rig.reachable = Some(false);
+    rig.world.are_relays_up = Some(false);
     rig.pass(IDLE - 1);
     assert!(renews(&mut rig, &first));
     rig.pass(1);
     assert!(!renews(&mut rig, &second));
     // Its date is by now too old for an upload.
     rig.pass(120);
-    rig.reachable = Some(true);
+    rig.world.are_relays_up = Some(true);
     assert!(renews(&mut rig, &second));
 }
 
@@ -174,7 +174,7 @@ fn documents_without_a_probe(every: u64, takes_new_certificates: bool) -> u64 {
     let mut rig = Rig::with(|body| list(body, [0]));
     rig.pass(IDLE);
     let mut old = certified(&rig, rig.relay(1));
-    rig.reachable = Some(false);
+    rig.world.are_relays_up = Some(false);
     let mut documents = 0;
     while renews(&mut rig, &old) {
         if takes_new_certificates {
@@ -184,7 +184,7 @@ fn documents_without_a_probe(every: u64, takes_new_certificates: bool) -> u64 {
         documents += every;
         assert!(documents < 200, "it is never probed again");
     }
-    rig.reachable = Some(true);
+    rig.world.are_relays_up = Some(true);
     assert!(renews(&mut rig, &old));
     documents
 }
@@ -318,6 +318,8 @@ fn a_holder_asks_for_longer_than_its_reserve_lasts_and_until_the_upload_is_liste
 #[test]
 fn a_listed_upload_is_kept_for_as_long_as_the_annex_knows_its_key_and_without_its_batch() {
     let mut rig = Rig::new();
+    // These documents say that the relays have left, and none lists them first.
+    rig.world.excuse(&[Check::StampsAreKept]);
     move_to_version_7(&mut rig);
     let relays = rig.relays(1..=64);
     rig.hold(&rig.certify_signed(rig.batch(&relays))).unwrap();

@@ -22,7 +22,7 @@ fn one_that_has_missed_only_the_retirement_hears_of_it_from_its_peers() {
     let mut nine = after_a_document();
     let upload = descriptor(&nine, 1, |_| {});
     nine.receipt(0, &upload).unwrap();
-    nine.is_lost = |_, to, message| to == 0 && matches!(message, Message::Hold(_));
+    nine.lose(|_, to, message| to == 0 && matches!(message, Message::Hold(_)));
     nine.receipt(1, &retirement(&nine, 1)).unwrap();
     assert_eq!(nine.upload_to(&[0], &upload), [Err(UploadError::Retired)]);
 }
@@ -42,7 +42,7 @@ fn a_repeat_needs_five_peers_and_two_cannot_refuse_it() {
             rig.hear(seat, Message::Retired { asked, keys }).unwrap();
         }
         rig.wait(millis(10_000));
-        rig.replies[&ticket].clone().err()
+        rig.world.replies[&ticket].clone().err()
     };
     assert_eq!(outcome(2, 5), None);
     assert_eq!(outcome(2, 4), Some(UploadError::NoQuorum));

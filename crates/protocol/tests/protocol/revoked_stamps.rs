@@ -14,10 +14,10 @@ use crate::{
     rounds::{DEADLINE, secs},
 };
 
-const THREE: [u8; 3] = [1, 2, 3];
+const THREE: [usize; 3] = [1, 2, 3];
 
 /// The seats that the liars stamp for. They have the first key of seat 0.
-const FORGED: [u8; 3] = [0, 7, 8];
+const FORGED: [usize; 3] = [0, 7, 8];
 
 struct Forgery {
     upload: SignedDescriptor,
@@ -40,7 +40,7 @@ impl Forgery {
 /// Seat 8 sends each of these a message, and gets their answers.
 fn ask(
     nine: &mut Nine,
-    seats: &[u8],
+    seats: &[usize],
     message: &Message,
     upload: &SignedDescriptor,
 ) -> Vec<Message> {
@@ -48,9 +48,9 @@ fn ask(
     let (from, profile) = (nine.net.signers[8].identity, upload.profile());
     for &seat in seats {
         let bytes = message.encode();
-        nine.give(seat, Input::Message { from, bytes });
+        nine.give_now(seat, Input::Message { from, bytes });
         let address = profile.address().unwrap();
-        nine.give(seat, probed(profile.identity, address, true));
+        nine.give_now(seat, probed(profile.identity, address, true));
     }
     nine.wait(secs(1));
     nine.heard_by(8).cloned().collect()
@@ -60,10 +60,10 @@ fn ask(
 fn forge(documents: u64, lead: u64) -> Option<Forgery> {
     let mut nine = Nine::without(&[], |_| 0);
     let key = testing::signer(&nine.net.identities[0], 2, 2);
-    nine.give(0, Input::NewKey(key));
+    nine.give_now(0, Input::NewKey(key));
     let period = Period(START + 2 + documents);
     nine.wait_until(nine.cut(period.0) - secs(5));
-    let newest = nine.host(1).newest.clone().unwrap();
+    let newest = nine.newest(1);
     let since = newest.body().revocations().next().unwrap().since;
     assert_eq!(newest.body().height, since.after(documents));
     nine.connect(|from, to, it| {
@@ -72,7 +72,7 @@ fn forge(documents: u64, lead: u64) -> Option<Forgery> {
     });
 
     let net = nine.net.clone();
-    let upload = testing::descriptor(1, nine.time).sign(&net.network, &testing::key("relay", 1));
+    let upload = testing::descriptor(1, nine.time()).sign(&net.network, &testing::key("relay", 1));
     let header = BatchHeader {
         epoch: Epoch(0),
         origin: Seat(8),
@@ -84,7 +84,7 @@ fn forge(documents: u64, lead: u64) -> Option<Forgery> {
         header: header.clone(),
         descriptors: vec![upload.bytes().clone()],
     };
-    let sign = |seat: u8, statement| net.signers[usize::from(seat)].endorse(Seat(seat), statement);
+    let sign = |seat: usize, statement| net.signers[seat].endorse(Seat(seat as u8), statement);
 
     let statement = Acceptance::statement(&net.network, period, header.digest(), 1);
     let accept = |seat| Acceptance {
@@ -117,7 +117,7 @@ fn forge(documents: u64, lead: u64) -> Option<Forgery> {
     stamps.sort_by_key(|it| it.endorsement.seat);
 
     nine.wait_until(nine.cut(period.0) + DEADLINE);
-    let promised = nine.host(4).newest.clone().unwrap();
+    let promised = nine.newest(4);
     assert_eq!(promised.period(), period);
     let mut current_relay = net.trust();
     current_relay.learn(&newest);

@@ -1,21 +1,21 @@
 //! Revocations and hand-overs that only some authorities have seen.
 
-use lanternway_format::{Body, Epoch, Period, RankedHandover, VoidPeriods, testing};
+use lanternway_format::{Body, Epoch, Period, RankedHandover, testing};
 use lanternway_protocol::{Input, Message, StoragePlace, Topic};
 
 use crate::{rig::*, rounds::*};
 
 /// Gives a liar a key that revokes its first. Only its vote tells of that.
-fn revoke_first_key(nine: &mut Nine, seat: u8) {
-    let key = testing::signer(&nine.net.identities[usize::from(seat)], 2, 2);
-    nine.give(seat, Input::NewKey(key));
+fn revoke_first_key(nine: &mut Nine, seat: usize) {
+    let key = testing::signer(&nine.net.identities[seat], 2, 2);
+    nine.give_now(seat, Input::NewKey(key));
 }
 
 /// Heals every link, and asserts that these seats then publish the tenth round from now on time.
 #[track_caller]
-fn assert_publishes_again(nine: &mut Nine, honest: &[u8]) {
+fn assert_publishes_again(nine: &mut Nine, honest: &[usize]) {
     nine.heal();
-    let period = nine.schedule().round_at(nine.time).0 + 10;
+    let period = nine.schedule().round_at(nine.time()).0 + 10;
     nine.wait_until(nine.cut(period) + DEADLINE);
     assert!(
         nine.served_after(honest, period).is_some(),
@@ -48,8 +48,9 @@ fn passed_over(revokes: bool, rounds: u64) {
     assert_eq!(nine.newest_periods(), [21, 21, 21, 20, 20, 20, 20, 20, 21]);
 
     nine.connect(|from, to, _| (from < 3) == (to < 3));
-    nine.host(8).stored.retain(|(_, key), _| key != "revoked");
-    nine.host(8).lies = true;
+    nine.hosts[8].stored.retain(|(_, key), _| key != "revoked");
+    nine.let_lie(&[8]);
+    nine.hosts[8].hides_losses = true;
     nine.start_afresh(8);
     let last = ROUND + rounds;
     nine.wait_until(nine.cut(last) + secs(30));
@@ -96,6 +97,7 @@ fn it_takes_the_child_of_a_document_that_passed_over_its_own() {
 /// 0 to 2 are cut off, seat 3 comes back on an old disk, and the liars make these rounds' with seats 3 to 6.
 fn final_document_passed_over(nine: &mut Nine, between: impl FnOnce(&mut Nine), rounds: u64) {
     // Its number, the marker and the revocations come back with a snapshot, so nothing shows the loss.
+    nine.excuse(Check::AFTER_A_THIRD_FAULT);
     old_disk_changes_sides(nine, &["memory", "marker", "revoked"]);
     between(nine);
     let last = ROUND + 1 + rounds;
@@ -111,9 +113,9 @@ fn final_document_stays(nine: &mut Nine, between: impl FnOnce(&mut Nine)) {
     nine.wait_until(nine.cut(ROUND + 3) + secs(30));
     assert_eq!(nine.newest_periods(), [22, 22, 22, 20, 20, 20, 20, 20, 20]);
     [7, 8].into_iter().for_each(|liar| nine.stop(liar));
-    let last = nine.hosts[0].newest.clone().unwrap();
+    let last = nine.newest(0);
     assert_publishes_again(nine, SEVEN);
-    let newest = nine.hosts[4].newest.as_ref().unwrap();
+    let newest = nine.newest(4);
     let since = nine.hosts[0]
         .published
         .range(last.period().next()..)
@@ -128,7 +130,7 @@ fn an_old_data_folder_waits_for_a_sixth_peer_and_keeps_a_final_revocation() {
     nine.connect(|_, _, _| false);
     revoke_first_key(&mut nine, 8);
     final_document_stays(&mut nine, |_| {});
-    let newest = nine.hosts[4].newest.as_ref().unwrap();
+    let newest = nine.newest(4);
     assert!(newest.body().revocations().any(|it| it.seat.0 == 8));
 }
 
@@ -137,15 +139,15 @@ fn an_old_data_folder_waits_for_a_sixth_peer_and_keeps_a_final_handover() {
     let handover = |rank| Rig::new().handover(ROUND + 2, rank);
     let mut nine = Nine::without(&[], |_| 0);
     nine.connect(|from, to, _| !(4..=6).contains(&from) && !(4..=6).contains(&to));
-    nine.give(0, Input::Handover(handover(1)));
-    final_document_stays(&mut nine, |it| it.give(4, Input::Handover(handover(2))));
-    let recorded = &nine.hosts[4].newest.as_ref().unwrap().body().handovers;
+    nine.give_now(0, Input::Handover(handover(1)));
+    final_document_stays(&mut nine, |it| it.give_now(4, Input::Handover(handover(2))));
+    let recorded = &nine.hosts[4].newest().unwrap().body().handovers;
     assert_eq!(*recorded, [handover(1).handover]);
 }
 
 /// Seat 3 loses its data folder, and these records go back to what they are now.
 fn old_disk_changes_sides(nine: &mut Nine, snapshot: &[&str]) {
-    let mut old = nine.host(3).stored.clone();
+    let mut old = nine.hosts[3].stored.clone();
     old.retain(|(place, key), _| *place != StoragePlace::Journal && snapshot.contains(&&key[..]));
     let is_away = |seat| (4..=6).contains(&seat);
     nine.connect(move |from, to, message| {
@@ -160,23 +162,24 @@ fn old_disk_changes_sides(nine: &mut Nine, snapshot: &[&str]) {
         (from < 3) == (to < 3) && !(from >= 7 && matches!(message, Message::Handover { .. }))
     });
     nine.stop(3);
-    let first = nine.first.clone();
-    let host = nine.host(3);
+    let first = nine.first().clone();
+    let host = &mut nine.hosts[3];
     (host.stored)
         .retain(|(place, key), _| *place == StoragePlace::Keys && !snapshot.contains(&&key[..]));
     host.stored.append(&mut old);
-    host.newest = Some(first);
+    host.documents = vec![first];
     for liar in [7, 8] {
-        nine.host(liar).lies = true;
-        nine.host(liar).stored.clear();
+        nine.let_lie(&[liar]);
+        nine.hosts[liar].hides_losses = true;
+        nine.hosts[liar].stored.clear();
         nine.stop(liar);
     }
     nine.wait(secs(1));
-    nine.start(3, nine.net.signers[3].clone());
+    nine.start(3);
     [7, 8].into_iter().for_each(|seat| nine.start_afresh(seat));
 }
 
-const SEVEN: &[u8] = &[0, 1, 2, 3, 4, 5, 6];
+const SEVEN: &[usize] = &[0, 1, 2, 3, 4, 5, 6];
 
 // A proven limit: a whole disk, key folder included, comes back old beside two liars. Those who saw the
 // revocation become final can't tell the rival document from a thief's.
@@ -194,15 +197,13 @@ fn a_final_revocation_that_an_old_disk_lets_be_passed_over_divides_nobody() {
 /// The seven stop, and start with a network file that voids these periods.
 fn void(nine: &mut Nine, first: u64, last: u64) {
     let (first, last) = (Period(first), Period(last));
-    let void = vec![VoidPeriods { first, last }];
-    nine.net = testing::TestNetwork::with(GENESIS, PERIOD, |file| file.void = void);
+    nine.declare_void(first, last);
     SEVEN.iter().for_each(|seat| nine.stop(*seat));
-    let network = nine.net.network.clone();
     for seat in SEVEN {
-        let first = nine.first.clone();
-        let newest = &mut nine.host(*seat).newest;
-        *newest = (newest.take().filter(|it| !network.is_void(it.period()))).or(Some(first));
-        nine.start(*seat, nine.net.signers[usize::from(*seat)].clone());
+        if nine.net.network.is_void(nine.hosts[*seat].serves()) {
+            nine.hosts[*seat].documents = vec![nine.first().clone()];
+        }
+        nine.start(*seat);
     }
 }
 
@@ -216,7 +217,7 @@ fn they_publish_again_once_the_document_that_passed_over_it_is_void() {
     nine.wait(2 * PERIOD);
     void(&mut nine, ROUND + 2, ROUND + 2);
     assert_publishes_again(&mut nine, SEVEN);
-    let newest = nine.hosts[4].newest.as_ref().unwrap();
+    let newest = nine.newest(4);
     assert!(newest.body().revocations().any(|it| it.seat.0 == 8));
 }
 
@@ -242,11 +243,13 @@ fn chains_take_turns(length: u64) {
                 8 => (3, 0),
                 _ => (1, 1),
             };
-            let key = testing::signer(&nine.net.identities[usize::from(liar)], serial, revokes);
-            nine.host(liar).stored.clear();
-            nine.host(liar).lies = true;
-            nine.host(liar).newest = nine.hosts[side].newest.clone();
-            nine.start(liar, key);
+            let key = testing::signer(&nine.net.identities[liar], serial, revokes);
+            nine.hosts[liar].stored.clear();
+            nine.let_lie(&[liar]);
+            nine.hosts[liar].hides_losses = true;
+            nine.hosts[liar].documents = vec![nine.newest(side)];
+            nine.hosts[liar].signer = key;
+            nine.start(liar);
         }
         let arrives = move |from, to, message: &Message| {
             let is_hidden = to == 3 && shows_document(period, message);
@@ -260,19 +263,17 @@ fn chains_take_turns(length: u64) {
         nine.wait_until(nine.cut(period) + secs(30));
         assert_eq!(nine.newest_periods()[side], period);
     }
-    assert_eq!(
-        nine.hosts[0].newest.as_ref().unwrap().body().height.0,
-        START + length
-    );
+    assert_eq!(nine.newest(0).body().height.0, START + length);
     [7, 8].into_iter().for_each(|liar| nine.stop(liar));
     // Seat 3 counts no vote by the revoked key, so the liar has voted with a third. It signs the second
     // chain's newest document with the revoked one all the same.
-    let newest = nine.hosts[4].newest.clone().unwrap();
+    let newest = nine.newest(4);
     let resigned = nine.net.sign_by(Body::clone(newest.body()), 3..9);
     for seat in 3..=6 {
-        let held = (nine.host(seat).newest.take()).filter(|it| it.id() != newest.id());
-        nine.host(seat).newest = held.or(nine.net.trust().verify(resigned.clone()).ok());
-        nine.start(seat, nine.net.signers[usize::from(seat)].clone());
+        if nine.newest(seat).id() == newest.id() {
+            nine.hosts[seat].documents = vec![nine.net.trust().verify(resigned.clone()).unwrap()];
+        }
+        nine.start(seat);
     }
     nine.wait(PERIOD);
     assert_publishes_again(&mut nine, SEVEN);
@@ -294,15 +295,16 @@ fn control_one_that_is_three_deep_divides_nobody() {
 fn divided() -> Nine {
     let handover = |rank| -> RankedHandover { Rig::new().handover(ROUND + 2, rank) };
     let mut nine = Nine::without(&[], |_| 0);
+    nine.excuse(&[Check::OneHandover]);
     nine.connect(|from, to, _| !(4..=6).contains(&from) && !(4..=6).contains(&to));
-    nine.give(0, Input::Handover(handover(1)));
-    let replace = |nine: &mut Nine| nine.give(4, Input::Handover(handover(2)));
+    nine.give_now(0, Input::Handover(handover(1)));
+    let replace = |nine: &mut Nine| nine.give_now(4, Input::Handover(handover(2)));
     final_document_passed_over(&mut nine, replace, 2);
     nine
 }
 
 /// The liars show this seat their confirmations of the hand-over of this rank.
-fn show_confirmations(nine: &mut Nine, rank: u64, seat: u8) {
+fn show_confirmations(nine: &mut Nine, rank: u64, seat: usize) {
     let handover = Rig::new().handover(ROUND + 2, rank).handover;
     let confirmations = [7, 8].map(|seat| nine.sign(seat, Topic::Confirmation, handover.digest()));
     let message = Message::Handover {
@@ -311,7 +313,7 @@ fn show_confirmations(nine: &mut Nine, rank: u64, seat: u8) {
         releases: Vec::new(),
     };
     let (from, bytes) = (nine.net.signers[8].identity, message.encode());
-    nine.give(seat, Input::Message { from, bytes });
+    nine.give_now(seat, Input::Message { from, bytes });
 }
 
 /// They heal, and the liars may then confirm the first.
@@ -353,7 +355,7 @@ fn they_go_on_publishing_if_the_liars_confirm_one_and_then_revoke_those_keys() {
     show_confirmations(&mut nine, 1, 0);
     nine.wait(2 * PING);
     for (liar, seat) in (7..=8).flat_map(|liar| SEVEN.iter().map(move |seat| (liar, *seat))) {
-        let key = testing::signer(&nine.net.identities[usize::from(liar)], 2, 2);
+        let key = testing::signer(&nine.net.identities[liar], 2, 2);
         let (identity, certificate) = (key.identity, key.certificate);
         nine.send(
             liar,
@@ -377,11 +379,11 @@ fn control_they_go_on_publishing_if_the_liars_confirm_neither() {
 /// Operators then give every honest member a third hand-over, of a still higher rank.
 fn divided_committee_hands_over(liars_confirm: bool) {
     let mut nine = rival_handovers(liars_confirm);
-    let from = nine.schedule().round_at(nine.time).0 + 2;
+    let from = nine.schedule().round_at(nine.time()).0 + 2;
     let third = Rig::new().handover(from, 3);
-    (SEVEN.iter()).for_each(|seat| nine.give(*seat, Input::Handover(third.clone())));
+    (SEVEN.iter()).for_each(|seat| nine.give_now(*seat, Input::Handover(third.clone())));
     assert_publishes_again(&mut nine, SEVEN);
-    let epoch = nine.hosts[0].newest.as_ref().unwrap().body().epoch();
+    let epoch = nine.newest(0).body().epoch();
     assert_eq!(
         epoch,
         Epoch(1),
@@ -401,10 +403,10 @@ fn a_committee_that_is_divided_between_two_handovers_can_still_hand_over() {
 #[ignore = "long"]
 fn it_hands_over_once_operators_have_voided_one_coming_period() {
     let mut nine = rival_handovers(false);
-    let coming = nine.schedule().round_at(nine.time).0 + 3;
+    let coming = nine.schedule().round_at(nine.time()).0 + 3;
     void(&mut nine, coming, coming);
     assert_publishes_again(&mut nine, SEVEN);
-    let recorded = &nine.hosts[0].newest.as_ref().unwrap().body().handovers;
+    let recorded = &nine.hosts[0].newest().unwrap().body().handovers;
     assert_eq!(*recorded, [Rig::new().handover(ROUND + 2, 2).handover]);
 }
 
@@ -416,7 +418,7 @@ fn control_it_hands_over_if_the_liars_confirm_one() {
 // A document that only liars can complete.
 
 /// So many honest seats run. Seats 7 and 8 take part in the round, and keep their signatures to themselves.
-fn liars_keep_their_signatures(honest: u8) {
+fn liars_keep_their_signatures(honest: usize) {
     let mut nine = Nine::without(&Vec::from_iter(honest..7), |_| 0);
     nine.connect(|from, _, message| from < 7 || !shows_document(ROUND, message));
     nine.wait_until(nine.cut(ROUND + 1) - SKEW);

@@ -269,7 +269,7 @@ fn a_stamp_dated_more_than_six_periods_before_its_batch_is_in_no_receipt() {
 
         let (selection, stamp) = (id, receipt.stamps[5]);
         rig.hear(1, Message::Stamp { selection, stamp }).unwrap();
-        assert_eq!(rig.replies.contains_key(&ticket), counts);
+        assert_eq!(rig.world.replies.contains_key(&ticket), counts);
     }
 }
 

@@ -3,11 +3,7 @@
 use lanternway_format::{Member, Period, Seat, testing, testing::TestNetwork};
 use lanternway_protocol::UploadError;
 
-use crate::{
-    founders::start_on_a_new_host,
-    relays::*,
-    rig::{twins::Nine, *},
-};
+use crate::{founders::start_on_a_new_host, relays::*, rig::*};
 
 /// Seat 8 is vacant, and these founders have met before genesis.
 fn founded_by(hosts: &[usize]) -> Nine {

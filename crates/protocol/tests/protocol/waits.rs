@@ -10,7 +10,7 @@ use lanternway_protocol::{
 use crate::{pledges::voted_in, rig::*, rounds::*};
 
 /// Seats 3 to 5 would lead the first three views.
-const SIX: &[u8] = &[0, 1, 2, 6, 7, 8];
+const SIX: &[usize] = &[0, 1, 2, 6, 7, 8];
 
 type Kind = fn(&Message) -> bool;
 
@@ -39,7 +39,7 @@ const STEPS: [(&str, Kind); 8] = [
 ];
 
 /// These seats get no message of a step until the deadline, and nothing tells anybody when that ends.
-fn after_losing_each_step(deaf: &'static [u8], then: impl Fn(&mut Nine)) {
+fn after_losing_each_step(deaf: &'static [usize], then: impl Fn(&mut Nine)) {
     for (name, is_lost) in STEPS {
         let mut nine = Nine::without(&[3, 4, 5], |_| 0);
         nine.wait_until(nine.cut(ROUND) - INSTANT);
@@ -68,7 +68,7 @@ fn a_round_ends_though_all_six_restart_while_they_wait_at_one_step() {
     for deaf in [SIX, &[0], &[0, 1, 6]] {
         after_losing_each_step(deaf, |nine| {
             for seat in SIX {
-                nine.start(*seat, nine.net.signers[usize::from(*seat)].clone());
+                nine.start(*seat);
             }
         });
     }
@@ -82,8 +82,8 @@ fn the_next_cut_ends_a_round_that_all_six_have_forgotten_at_one_step() {
         nine.wait_until(nine.cut(ROUND) + DEADLINE);
         nine.connect(|_, _, _| true);
         for seat in SIX {
-            (nine.host(*seat).stored).retain(|(place, _), _| *place != Journal);
-            nine.start(*seat, nine.net.signers[usize::from(*seat)].clone());
+            (nine.hosts[*seat].stored).retain(|(place, _), _| *place != Journal);
+            nine.start(*seat);
         }
         nine.wait_until(nine.cut(ROUND + 1) + DEADLINE);
         assert!(nine.served_after(SIX, ROUND + 1).is_some(), "{name}");

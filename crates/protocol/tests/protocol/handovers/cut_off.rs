@@ -7,14 +7,14 @@ use lanternway_protocol::{Claim, Input, Message, Topic};
 
 use crate::{rig::*, rounds::*};
 
-const SEVEN: &[u8] = &[0, 1, 2, 3, 4, 5, 6];
+const SEVEN: &[usize] = &[0, 1, 2, 3, 4, 5, 6];
 
 /// Nobody lies. Only the first `pledgers` seats hear of the confirmations until 6 s into the hand-over's
 /// first round, and these seats go down before it.
-fn handover_cut_off(pledgers: u8, down: &[u8]) {
+fn handover_cut_off(pledgers: usize, down: &[usize]) {
     let mut nine = Nine::without(&[], |_| 0);
     nine.connect(move |_, to, it| to < pledgers || !matches!(it, Message::Handover { .. }));
-    nine.give(0, Input::Handover(Rig::new().handover(ROUND + 2, 0)));
+    nine.give_now(0, Input::Handover(Rig::new().handover(ROUND + 2, 0)));
     nine.wait_until(nine.cut(ROUND + 2) - secs(20));
     down.iter().for_each(|seat| nine.stop(*seat));
     nine.wait(secs(26));
@@ -55,17 +55,17 @@ fn control_one_that_three_or_six_of_nine_have_released_loses_none() {
 }
 
 /// Only the first `pledgers` seats hear of the confirmations until 6 s into the hand-over's first round.
-fn handover_cut_off_beside_liars(pledgers: u8, says: fn(&Message) -> bool) -> Option<Duration> {
+fn handover_cut_off_beside_liars(pledgers: usize, says: fn(&Message) -> bool) -> Option<Duration> {
     healed_after(secs(6), pledgers, says)
 }
 
 /// The same until this long after its cut. Seats 7 and 8 lie: until 6 s into that round they say only what `says`
 /// allows, and then nothing. Returns how long after its cut the seven have published.
-fn healed_after(delay: Duration, pledgers: u8, says: fn(&Message) -> bool) -> Option<Duration> {
+fn healed_after(delay: Duration, pledgers: usize, says: fn(&Message) -> bool) -> Option<Duration> {
     let mut nine = Nine::without(&[], |_| 0);
     let hears = move |to, it: &Message| to < pledgers || !matches!(it, Message::Handover { .. });
     nine.connect(move |_, to, it| hears(to, it));
-    nine.give(0, Input::Handover(Rig::new().handover(ROUND + 2, 0)));
+    nine.give_now(0, Input::Handover(Rig::new().handover(ROUND + 2, 0)));
     nine.wait_until(nine.cut(ROUND + 2) - secs(20));
     assert_eq!(nine.newest_periods(), [ROUND + 1; 9]);
     nine.connect(move |from, to, it| hears(to, it) && (from < 7 || says(it)));
@@ -152,7 +152,7 @@ fn six_that_meet_in_a_hand_overs_round_need_no_longer_than_a_round_wherever_liar
 #[test]
 #[ignore = "long"]
 fn liars_that_time_their_releases_do_not_divide_six_that_are_connected() {
-    const SIX: [u8; 6] = [0, 1, 2, 3, 4, 5];
+    const SIX: [usize; 6] = [0, 1, 2, 3, 4, 5];
     let ranked = Rig::new().handover(ROUND + 2, 0);
     // The count begins about 0.2 s after the cut, so two releases are in time until 1.2 s, and all vote at 2.2 s.
     let aimed = [(4, 1150), (0, 1150), (4, 1250), (4, 2150)];
@@ -160,8 +160,9 @@ fn liars_that_time_their_releases_do_not_divide_six_that_are_connected() {
     let sweep = (200..4000).step_by(300).flat_map(|ms| [(0, ms), (5, ms)]);
     for (target, ms) in aimed.into_iter().chain(sweep) {
         let mut nine = Nine::without(&[6], |seat| if seat < 3 { -1900 } else { 0 });
+        nine.let_lie(&[7, 8]);
         nine.connect(|_, _, it| !matches!(it, Message::Handover { .. }));
-        nine.give(0, Input::Handover(ranked.clone()));
+        nine.give_now(0, Input::Handover(ranked.clone()));
         nine.wait_until(nine.cut(ROUND + 2) - secs(1));
         nine.heal();
         nine.connect(|from, _, it| from < 7 || is_vote_or_prepare(it));
@@ -173,15 +174,14 @@ fn liars_that_time_their_releases_do_not_divide_six_that_are_connected() {
             subject: ranked.handover.digest(),
         };
         let net = &nine.net;
-        let sign =
-            |seat: u8| release.sign(&net.network, &net.signers[usize::from(seat)], Seat(seat));
+        let sign = |seat: usize| release.sign(&net.network, &net.signers[seat], Seat(seat as u8));
         let message = Message::Handover {
             handover: ranked.handover.clone(),
             confirmations: Vec::new(),
             releases: [7, 8].map(sign).into(),
         };
         let (from, bytes) = (net.signers[8].identity, message.encode());
-        nine.give(target, Input::Message { from, bytes });
+        nine.give_now(target, Input::Message { from, bytes });
         nine.wait_until(nine.cut(ROUND + 2) + DEADLINE);
         let time = nine.served_after(&SIX, ROUND + 2);
         assert!(time.is_some(), "shown to seat {target} after {ms} ms");

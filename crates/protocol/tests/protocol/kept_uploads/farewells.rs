@@ -12,7 +12,7 @@ fn stopped() -> Rig {
         list(body, [1]);
         (body.entries[0].flags, body.entries[0].idle_since) = (Flags::VALID, Some(body.height));
     });
-    rig.reachable = Some(false);
+    rig.world.are_relays_up = Some(false);
     rig
 }
 
@@ -21,9 +21,9 @@ fn a_relay_that_has_come_back_may_leave_again_without_a_probe() {
     let mut rig = stopped();
     rig.upload(&with_standing(&rig, 2, Standing::Leaving))
         .unwrap();
-    rig.reachable = Some(true);
+    rig.world.are_relays_up = Some(true);
     rig.upload(&rig.revision(1, 3)).unwrap();
-    rig.reachable = Some(false);
+    rig.world.are_relays_up = Some(false);
     assert_eq!(
         rig.upload(&with_standing(&rig, 4, Standing::Leaving)).err(),
         None
@@ -36,9 +36,9 @@ fn one_who_does_not_know_of_a_move_may_leave_from_the_listed_address() {
     let moved = rig.profile(1, |it| {
         (it.revision, it.ipv4) = (2, testing::entry(9).profile.ipv4)
     });
-    rig.reachable = Some(true);
+    rig.world.are_relays_up = Some(true);
     rig.upload(&moved).unwrap();
-    rig.reachable = Some(false);
+    rig.world.are_relays_up = Some(false);
     let farewell = with_standing(&rig, 3, Standing::Leaving);
     assert_eq!(rig.upload(&farewell).err(), None);
 }
@@ -75,7 +75,7 @@ fn left(documents: u64) -> Rig {
         (entry.profile.standing, entry.flags) = (Standing::Leaving, Flags::VALID);
         entry.idle_since = Some(body.height.before(documents));
     });
-    rig.reachable = Some(false);
+    rig.world.are_relays_up = Some(false);
     rig
 }
 
@@ -97,9 +97,9 @@ fn a_farewell_may_be_repeated_for_nothing_before_a_document_shows_it() {
 fn one_that_has_left_may_leave_again_whether_or_not_we_have_heard_of_its_return() {
     for has_heard in [false, true] {
         let mut rig = left(7);
-        rig.reachable = Some(true);
+        rig.world.are_relays_up = Some(true);
         assert!(!has_heard || rig.accepts(&rig.revision(1, 2)));
-        rig.reachable = Some(false);
+        rig.world.are_relays_up = Some(false);
         let farewell = with_standing(&rig, 3, Standing::Leaving);
         assert_eq!(rig.upload(&farewell).err(), None);
     }
@@ -144,13 +144,13 @@ fn a_probe_elsewhere_buys_no_farewell_at_an_address_that_it_has_left() {
             rig.upload(&with_standing(&rig, 2, Standing::Leaving))
                 .unwrap();
         }
-        rig.reachable = Some(true);
+        rig.world.are_relays_up = Some(true);
         let moved = elsewhere(&rig, 3, Standing::Active);
         match is_certified {
             true => assert!(rig.upload(&moved).is_ok()),
             false => assert!(rig.accepts(&moved)),
         }
-        rig.reachable = Some(false);
+        rig.world.are_relays_up = Some(false);
         assert!(matches!(
             rig.upload(&with_standing(&rig, 4, Standing::Leaving)),
             Err(UploadError::Unreachable(_))
@@ -162,9 +162,9 @@ fn a_probe_elsewhere_buys_no_farewell_at_an_address_that_it_has_left() {
 fn after_a_move_it_may_leave_once_from_each_address_in_either_order() {
     for (old, new) in [(3, 4), (4, 3)] {
         let mut rig = stopped();
-        rig.reachable = Some(true);
+        rig.world.are_relays_up = Some(true);
         rig.upload(&elsewhere(&rig, 2, Standing::Active)).unwrap();
-        rig.reachable = Some(false);
+        rig.world.are_relays_up = Some(false);
         let mut farewells = [
             with_standing(&rig, old, Standing::Leaving),
             elsewhere(&rig, new, Standing::Leaving),

@@ -6,7 +6,7 @@ use lanternway_protocol::{Input, StoragePlace::Disk, UploadError};
 use crate::{
     admission::{NEWCOMER_BYTES, set},
     relays::{ALL, after_a_document, descriptor, retirement},
-    rig::{twins::Nine, *},
+    rig::*,
     senders::{address, new_key},
 };
 
@@ -62,9 +62,9 @@ fn an_upload_that_another_overtakes_is_refused_at_once_and_when_it_is_repeated()
         let first = rig.post([&own])[0];
         rig.wait(millis(100));
         rig.hold(&rig.certificate(twin(&rig, revision))).unwrap();
-        let mut replies = vec![rig.replies.remove(&first)];
+        let mut replies = vec![rig.world.replies.remove(&first)];
         let second = rig.post([&own])[0];
-        replies.push(rig.replies.remove(&second));
+        replies.push(rig.world.replies.remove(&second));
         assert_eq!(replies, vec![refusal.map(Err); 2]);
     }
 }
@@ -79,7 +79,7 @@ fn a_repeat_is_refused_as_soon_as_a_document_lists_a_higher_revision() {
         rig.wait_for_cut();
         let ticket = rig.post([&own])[0];
         rig.publish(|body| body.entries[0].profile.revision = revision);
-        assert_eq!(rig.replies.remove(&ticket), refusal.map(Err));
+        assert_eq!(rig.world.replies.remove(&ticket), refusal.map(Err));
     }
 }
 
@@ -146,7 +146,7 @@ fn an_origin_takes_its_charge_back_only_if_its_acceptance_never_left() {
 #[test]
 fn a_probe_that_fails_for_one_origin_ends_no_other_origins_wait() {
     let mut rig = Rig::new();
-    rig.reachable = None;
+    rig.world.are_relays_up = None;
     let relay = rig.relay(1);
     let mut batches = [0; 2].map(|_| rig.batch(std::slice::from_ref(&relay)));
     batches[1].header.origin = Seat(2);
@@ -158,19 +158,23 @@ fn a_probe_that_fails_for_one_origin_ends_no_other_origins_wait() {
     rig.answer_probe(&relay, true);
     rig.wait(millis(100));
     assert_eq!(batches.map(|batch| rig.accepted(&batch)), [0, 1]);
-    assert!(rig.replies[&ticket].is_ok());
+    assert!(rig.world.replies[&ticket].is_ok());
 }
 
 #[test]
 fn a_listed_key_has_one_probe_of_its_own_which_only_its_signature_takes() {
     let mut rig = Rig::with(|body| list(body, [1]));
-    (rig.reachable, rig.sender) = (None, address(0, 1));
+    (rig.world.are_relays_up, rig.sender) = (None, address(0, 1));
     rig.post(&rig.relays(100..130));
     let elsewhere = testing::entry(99).profile.ipv4;
     let moved = |revision| rig.profile(1, |it| (it.revision, it.ipv4) = (revision, elsewhere));
     let forged = (moved(2).descriptor().clone()).sign(&rig.net.network, &testing::key("thief", 0));
     let tickets = rig.post(&[forged, moved(2), moved(3)]);
-    let refusals = Vec::from_iter(tickets.iter().map(|it| rig.replies.get(it)?.clone().err()));
+    let refusals = Vec::from_iter(
+        tickets
+            .iter()
+            .map(|it| rig.world.replies.get(it)?.clone().err()),
+    );
     assert!(matches!(
         refusals[..],
         [

@@ -20,7 +20,7 @@ fn liars_certify_no_return_that_only_upgraded_authorities_know_of() {
     let batch = batch_of_a_liar(&nine, std::slice::from_ref(&back));
     let (admit, id) = (Message::Admit(batch.clone()), batch.header.digest());
     let record = (StoragePlace::Disk, format!("signature-{}", back.digest()));
-    let acceptors = |nine: &Nine| count!(&nine.hosts[..7], it if it.accepted.contains(&id));
+    let acceptors = |nine: &Nine| (0..7).filter(|host| nine.has_accepted(*host, id)).count();
     let knowers = |nine: &Nine| count!(&nine.hosts[..4], it if it.stored.contains_key(&record));
 
     send_as_liar(&mut nine, &[0], &admit);

@@ -138,7 +138,7 @@ fn nor_the_second_farewell_of_an_agent_that_counts() {
     nine.wait_for_document();
     let kept = revision(&nine, 3);
     outlasts_a_kept_certificate(nine, kept, |nine| {
-        nine.are_relays_up = false;
+        nine.are_relays_up = Some(false);
         let mut farewell = leaving(nine, 2);
         if let [Err(UploadError::Revision { known })] = nine.upload_to(&[1], &farewell)[..] {
             farewell = leaving(nine, known + 1);
@@ -154,17 +154,17 @@ fn a_certificate_that_its_origin_keeps_displaces_no_later_upload_after_three_los
     let mut nine = after_a_document();
     let (height, refused) = (nine.newest(0).body().height, named(&nine, 0, "refused"));
     nine.split(&[&ALL[..6]]);
-    nine.is_lost = |from, _, it| from == 0 && !matches!(it, Message::Admit(_));
+    nine.lose(|from, _, it| from == 0 && !matches!(it, Message::Admit(_)));
     assert_eq!(nine.receipt(0, &refused), None);
     let has_it = |(_, key): &(StoragePlace, String)| key.starts_with("certificate-");
     let holders = (nine.hosts.iter()).map(|it| it.stored.keys().any(has_it));
     assert!(holders.eq((0..9).map(|host| host == 0)));
-    nine.is_lost = |_, _, it| it.round_claim().is_some();
+    nine.lose(|_, _, it| it.round_claim().is_some());
     (1..=3).for_each(|host| lose_disk(&mut nine, host, &ALL[1..]));
     let farewell = farewell(&nine, 0);
     assert!(gets_receipt(&mut nine, &[1, 2, 3, 6, 7, 8], &farewell));
     assert_eq!(nine.newest(1).body().height, height);
-    nine.is_lost = |_, _, _| false;
+    nine.lose(|_, _, _| false);
     nine.split(&[ALL]);
     for _ in 0..3 {
         nine.wait_for_document();
@@ -193,7 +193,7 @@ fn an_unlisted_receipt_bars_an_equal_or_lower_revision_though_all_lose_their_dis
     let mut nine = after_a_document();
     let acknowledged = named(&nine, 0, "acknowledged");
     nine.receipt(1, &acknowledged).unwrap();
-    nine.is_lost = |_, _, it| it.round_claim().is_some();
+    nine.lose(|_, _, it| it.round_claim().is_some());
     (0..9).for_each(|host| lose_disk(&mut nine, host, ALL));
     nine.restart(0);
     nine.wait(secs(2));
@@ -208,12 +208,12 @@ fn it_does_so_at_a_newcomer_whose_leaver_stamped_it() {
     (0..2).for_each(|_| nine.wait_for_document());
     let acknowledged = named(&nine, 0, "acknowledged");
     nine.receipt(0, &acknowledged).unwrap();
-    nine.is_lost = |_, _, it| it.round_claim().is_some();
+    nine.lose(|_, _, it| it.round_claim().is_some());
     nine.pass(2);
     assert!(!is_shown(&nine, &acknowledged));
     let side = [newcomer, 1, 2, 3, 7, 8];
     assert_only_a_higher_revision_follows(&mut nine, &side, acknowledged.profile().revision);
-    nine.is_lost = |_, _, _| false;
+    nine.lose(|_, _, _| false);
     nine.pass(2);
     assert_eq!(nine.newest(newcomer).body().epoch(), Epoch(1));
 }
@@ -223,9 +223,9 @@ fn an_upload_that_found_no_quorum_gets_its_receipt_after_its_acceptors_lost_thei
     let mut nine = after_a_document();
     let [earlier, upload] =
         [2, 3].map(|revision| descriptor(&nine, 0, |it| it.revision = revision));
-    nine.is_lost = |_, _, it| matches!(it, Message::Accept { .. });
+    nine.lose(|_, _, it| matches!(it, Message::Accept { .. }));
     assert_eq!([&earlier, &upload].map(|it| nine.receipt(0, it)), [None; 2]);
-    nine.is_lost = |_, _, _| false;
+    nine.lose(|_, _, _| false);
     for host in 0..4 {
         lose_disk(&mut nine, host, ALL);
     }

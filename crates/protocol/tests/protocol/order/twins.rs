@@ -12,7 +12,7 @@ fn twins_that_different_authorities_stamp_give_one_list_and_cost_no_other_upload
         let batch = batch_of_a_liar(&nine, &[twins[place].clone(), others[place].clone()]);
         have_stamped(&mut nine, hosts, batch);
     }
-    assert!(nine.hosts[3..7].iter().all(|it| it.stamps == 2));
+    assert!((3..7).all(|host| nine.stamps(host) == 2));
     let preferred = twins.iter().min_by_key(|it| it.digest()).unwrap();
     for _ in 0..3 {
         nine.wait_for_document();

@@ -68,7 +68,7 @@ fn nothing_is_stamped_without_its_relays_signature_from_its_batch_or_its_certifi
     let false_one = forged(&rig, false_one);
     assert!(!is_stamped(&mut rig, &unsigned(bare)) && !is_stamped(&mut rig, &false_one));
     // It needn't have accepted the upload.
-    rig.reachable = Some(false);
+    rig.world.are_relays_up = Some(false);
     assert!(!rig.accepts(&seen.descriptor));
     assert!(is_stamped(&mut rig, &signed) && is_stamped(&mut rig, &unsigned(seen)));
 }
@@ -145,6 +145,10 @@ fn only_its_relays_own_signature_stands_in_for_keys_that_count() {
 fn it_posts_what_it_recovered_only_with_a_signature_or_three_keys_that_count() {
     for (expired, is_signed, is_posted) in [(3, false, true), (4, false, false), (6, true, true)] {
         let mut rig = on_version_7();
+        if !is_posted {
+            // Its record looks like a stamped upload's, but proves nothing.
+            rig.world.excuse(&[Check::StampsAreKept]);
+        }
         let old = expiring_retirement(&mut rig, expired);
         let old = if is_signed { old } else { unsigned(old) };
         rig.pass(13);
@@ -206,7 +210,7 @@ fn a_false_date_beside_a_relays_signature_revives_nothing_and_spares_no_probe() 
         }
         let redated = expiring(&mut rig, 4, descriptor);
         rig.pass(13);
-        rig.reachable = Some(reachable);
+        rig.world.are_relays_up = Some(reachable);
         assert_eq!(
             asked_by(&mut rig, [5], &redated),
             [reachable && !is_dropped]

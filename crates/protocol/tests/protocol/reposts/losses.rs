@@ -26,6 +26,7 @@ fn forget<T>(nine: &mut Nine, meanwhile: impl FnOnce(&mut Nine) -> T) -> T {
     assert_eq!([7, 8].map(|seat| nine.twin(seat, &old)), [9, 10]);
     nine.split(&[OTHERS]);
     restore(nine, 0, backup, false);
+    nine.excuse(Check::AFTER_A_THIRD_FAULT);
     done
 }
 
@@ -64,7 +65,7 @@ fn assert_listed_in_the_end(nine: &mut Nine, uploads: &[SignedDescriptor]) {
 #[track_caller]
 fn assert_listed_after_repair(nine: &mut Nine, uploads: &[SignedDescriptor]) {
     let before = nine.newest(1).body().height;
-    nine.is_lost = |_, _, _| false;
+    nine.lose(|_, _, _| false);
     nine.split(&[HONEST]);
     nine.pass(EXPIRED);
     for host in HONEST {
@@ -124,10 +125,10 @@ fn forge(nine: &Nine, host: usize, keys: &[(u8, Signer)], descriptors: Vec<Bytes
 fn have_stamped(nine: &mut Nine, holders: &[usize], certificate: Certificate) {
     let (from, hold) = (nine.net.signers[7].identity, Message::Hold(certificate));
     for &holder in holders {
-        let (before, bytes) = (nine.hosts[holder].stamps, hold.encode());
+        let (before, bytes) = (nine.stamps(holder), hold.encode());
         nine.give(holder, Input::Message { from, bytes });
         nine.wait(millis(100));
-        assert!(nine.hosts[holder].stamps > before, "it gives no stamp");
+        assert!(nine.stamps(holder) > before, "it gives no stamp");
     }
 }
 
@@ -183,10 +184,10 @@ fn listed_by_a_hidden_document(documents: u64) {
         show(&mut nine, 1, &[4, 5, 6, 7]);
     }
     // Seat 7 renews them, has nobody else stamp them, and keeps its signature to itself.
-    nine.is_lost = |from, _, it| {
+    nine.lose(|from, _, it| {
         from == 7
             && (is_signature(it) || matches!(it, Message::Hold(_) | Message::Published { .. }))
-    };
+    });
     let hidden = complete_in_private(&mut nine, &uploads);
     pass_over(&mut nine, &hidden);
     assert_listed_in_the_end(&mut nine, &uploads);
@@ -212,7 +213,7 @@ fn cut_off_from_revocations(is_forged: bool, documents: u64) {
     nine.pass(8);
     // A holder stamps only while five peers answer it, so a thief answers for seat 0.
     let thief = nine.twin(0, &nine.newest(4));
-    nine.is_lost = |from, _, it| [7, 8, 11].contains(&from) && it.round_claim().is_some();
+    nine.lose(|from, _, it| [7, 8, 11].contains(&from) && it.round_claim().is_some());
     nine.split(&[OTHERS, &[4, 5, 6, 7, 8, thief]]);
     nine.wait(3 * PING);
     if is_forged {
@@ -250,20 +251,15 @@ fn revised_without_a_receipt(does_a_holder_stamp: bool) {
     fn is_kept_from_seat_1(to: usize, message: &Message) -> bool {
         to == 1 && !matches!(message, Message::Admit(_))
     }
-    nine.is_lost = match does_a_holder_stamp {
-        true => {
-            |_, to, it| is_kept_from_seat_1(to, it) || to != 4 && matches!(it, Message::Hold(_))
-        }
-        false => |_, to, it| is_kept_from_seat_1(to, it) || matches!(it, Message::Hold(_)),
-    };
+    nine.lose(move |_, to, it| {
+        let is_spared = does_a_holder_stamp && to == 4;
+        is_kept_from_seat_1(to, it) || !is_spared && matches!(it, Message::Hold(_))
+    });
     nine.split(&[&[1, 4, 5, 6, 7, 8]]);
-    let (revised, stamps) = (
-        descriptor(&nine, 2, |it| it.revision = 2),
-        nine.hosts[4].stamps,
-    );
+    let (revised, stamps) = (descriptor(&nine, 2, |it| it.revision = 2), nine.stamps(4));
     assert_eq!(nine.receipt(7, &revised), None);
-    assert_eq!(nine.hosts[4].stamps > stamps, does_a_holder_stamp);
-    nine.is_lost = |_, _, _| false;
+    assert_eq!(nine.stamps(4) > stamps, does_a_holder_stamp);
+    nine.lose(|_, _, _| false);
     nine.split(&[OTHERS]);
     nine.pass(2);
     replace_keys(&mut nine, 0);
@@ -297,7 +293,7 @@ fn recovered_beside_a_forgery(is_the_liar_first: bool) {
         &forged,
     );
     (nine.hosts[9].stored).insert(name, binary::seal(&reserved).into());
-    nine.is_lost = |_, _, it| is_unknown_to_0_4(it);
+    nine.lose(|_, _, it| is_unknown_to_0_4(it));
     nine.restart(9);
     nine.pass(2);
     nine.split(&[WITH_LIARS]);
@@ -306,13 +302,13 @@ fn recovered_beside_a_forgery(is_the_liar_first: bool) {
     }
     for holder in HOLDERS {
         nine.wait_for_document();
-        nine.is_lost = match is_the_liar_first {
-            true => |from, _, it| is_lost(HOLDERS.contains(&from), it),
-            false => |from, _, it| is_lost(from == 9, it),
-        };
+        nine.lose(move |from, _, it| match is_the_liar_first {
+            true => is_lost(HOLDERS.contains(&from), it),
+            false => is_lost(from == 9, it),
+        });
         nine.wipe(holder);
         nine.wait(secs(2));
-        nine.is_lost = |_, _, it| is_lost(false, it);
+        nine.lose(|_, _, it| is_lost(false, it));
         nine.wait(PERIOD / 3);
         assert_eq!(nine.hosts[holder].awaited, None);
         let signature = binary::seal(&forged.acceptances[0].endorsement.signature);

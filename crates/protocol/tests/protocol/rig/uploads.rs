@@ -11,7 +11,7 @@ use lanternway_protocol::{
     message::{Acceptance, Batch, Certificate, Date, Dated, Item},
 };
 
-use super::{Rig, count, find, millis, probed};
+use super::{Rig, Stage as _, count, find, millis, probed};
 
 impl Rig {
     /// A peer's word that it has stamped these, from this place in its roll on.
@@ -67,11 +67,11 @@ impl Rig {
     pub fn upload(&mut self, descriptor: &SignedDescriptor) -> Result<Receipt, UploadError> {
         let ticket = self.post([descriptor])[0];
         self.wait(millis(50));
-        if !self.replies.contains_key(&ticket) {
+        if !self.world.replies.contains_key(&ticket) {
             // Batches are further apart once several have gone in a row.
             self.wait(millis(250));
         }
-        self.replies.remove(&ticket).expect("it has replied")
+        self.world.replies.remove(&ticket).expect("it has replied")
     }
 
     /// A batch of seat 1, as it would make it now.

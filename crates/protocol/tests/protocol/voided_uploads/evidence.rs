@@ -23,7 +23,8 @@ fn the_start_that_voids_a_document_takes_its_uploads_from_its_evidence() {
     let reserve = |rig: &mut Rig| {
         let read = |period| kept.iter().find(|it| it.period == period).cloned();
         let periods = kept.iter().map(|it| it.period);
-        reserve_void_evidence(&mut rig.stored, &rig.net.network, periods, read).unwrap();
+        let network = rig.net.network.clone();
+        reserve_void_evidence(&mut rig.stored, &network, periods, read).unwrap();
     };
     rig.set_all_clocks(580 * PERIOD.as_millis() as i64);
     rig.restart_without(&[Journal]);

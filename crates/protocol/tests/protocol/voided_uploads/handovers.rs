@@ -10,13 +10,7 @@ use lanternway_protocol::{
 };
 
 use super::{go_ahead, next_document, promise, shown, void_from};
-use crate::{
-    relays::*,
-    rig::{
-        twins::{Host, Nine},
-        *,
-    },
-};
+use crate::{relays::*, rig::*};
 
 /// Seat 8 is to be handed over in this period. Returns the newcomer's host.
 pub(super) fn approve_handover(nine: &mut Nine, from: u64) -> (usize, Handover) {
@@ -138,7 +132,7 @@ fn so_it_is_if_its_holders_lose_their_disks_one_by_one_and_periods_are_voided_ag
     nine.split(&[&[0, 1, 2, 3, 4, newcomer]]);
     let uploads = promise(&mut nine);
     void_from(&mut nine, first);
-    nine.is_lost = |_, _, message| matches!(message, Message::Propose(_));
+    nine.lose(|_, _, message| matches!(message, Message::Propose(_)));
     nine.split(&[ALL]);
     for holder in 0..5 {
         nine.pass(1);
@@ -146,7 +140,7 @@ fn so_it_is_if_its_holders_lose_their_disks_one_by_one_and_periods_are_voided_ag
     }
     nine.pass(1);
     assert_eq!(shown(&nine, &uploads), [false; 2]);
-    nine.is_lost = |_, _, _| false;
+    nine.lose(|_, _, _| false);
     let first = go_ahead(&mut nine, 20);
     assert_eq!(shown(&nine, &uploads), [true; 2]);
     void_from(&mut nine, first);
@@ -225,7 +219,7 @@ fn nor_if_the_leaver_was_down_throughout_and_few_know_of_the_handover() {
     retire_among(&mut nine, &[3, 4, 5, 6, 7, newcomer]);
     void_from(&mut nine, first);
     // It hears of that in the answers to its own catch-up.
-    nine.is_lost = |_, _, message| matches!(message, Message::Voided(_));
+    nine.lose(|_, _, message| matches!(message, Message::Voided(_)));
     nine.split(&[&[0, 1, 2, 8]]);
     [1, 2, 8].into_iter().for_each(|host| nine.restart(host));
     nine.wait(PING);
@@ -245,13 +239,13 @@ fn a_leaver_that_has_not_heard_of_its_void_handover_helps_nobody_to_catch_up() {
     void_from(&mut nine, first);
     nine.wipe(5);
     nine.restart(8);
-    nine.is_lost = |from, to, message| {
+    nine.lose(|from, to, message| {
         let tells = matches!(
             message,
             Message::Holdings { .. } | Message::HoldingsAndAccepted { .. } | Message::Voided(_)
         );
         tells && to == 8 && from < 9
-    };
+    });
     assert_retired_beside_liars(&mut nine, &last_true, &[0, 1, 2, 5, 8], 6);
 }
 

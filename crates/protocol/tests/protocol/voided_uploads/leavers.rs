@@ -10,10 +10,7 @@ use super::{
     },
     next_document, void_from,
 };
-use crate::{
-    relays::*,
-    rig::{twins::Nine, *},
-};
+use crate::{relays::*, rig::*};
 
 const FROM: u64 = START + 6;
 
@@ -256,7 +253,7 @@ fn two_void_leavers_list_what_either_newcomer_has_stamped() {
 #[test]
 #[ignore = "long"]
 fn a_leaver_and_its_newcomer_count_for_another_only_while_both_have_their_stamps() {
-    let faults: [fn(&mut Nine, usize); 2] = [Nine::stop, Nine::wipe];
+    let faults: [fn(&mut Nine, usize); 2] = [|nine, host| nine.stop(host), Nine::wipe];
     for (fault, host) in faults
         .into_iter()
         .flat_map(|it| (7..=10).map(move |host| (it, host)))
@@ -383,7 +380,7 @@ fn a_liar_can_not_call_a_handover_undone_that_was_approved_after_the_voiding() {
 #[test]
 fn nor_can_it_after_the_leavers_restart() {
     assert!(!is_lost_on_one_word(&mut after_a_document(), |nine| {
-        nine.is_lost = |_, _, it| matches!(it, Message::Voided(_));
+        nine.lose(|_, _, it| matches!(it, Message::Voided(_)));
         nine.restart(8);
         nine.wait(PING);
     }));
@@ -392,10 +389,10 @@ fn nor_can_it_after_the_leavers_restart() {
 #[test]
 fn one_word_counts_until_five_peers_have_known_of_no_undone_handover() {
     let mut nine = after_a_document();
-    nine.is_lost = |from, _, it| from >= 4 && matches!(it, Message::Voided(_));
+    nine.lose(|from, _, it| from >= 4 && matches!(it, Message::Voided(_)));
     assert!(is_lost_on_one_word(&mut nine, |_| {}));
     let mut nine = after_a_document();
-    nine.is_lost = |from, _, it| from >= 5 && matches!(it, Message::Voided(_));
+    nine.lose(|from, _, it| from >= 5 && matches!(it, Message::Voided(_)));
     assert!(!is_lost_on_one_word(&mut nine, |_| {}));
 }
 
@@ -404,7 +401,7 @@ fn one_word_counts_until_five_peers_have_known_of_no_undone_handover() {
 #[should_panic(expected = "the leaver is lost")]
 fn a_liar_can_not_call_a_handover_undone_whose_leaver_has_no_word_of_five() {
     let mut nine = after_a_document();
-    nine.is_lost = |_, _, it| matches!(it, Message::Voided(_));
+    nine.lose(|_, _, it| matches!(it, Message::Voided(_)));
     assert!(
         !is_lost_on_one_word(&mut nine, |_| {}),
         "the leaver is lost"

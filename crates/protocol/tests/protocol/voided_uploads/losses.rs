@@ -22,6 +22,7 @@ fn expired_after_a_voiding(due: u64) {
     }
     nine.split(&[]);
     restore(&mut nine, 0, backup, false);
+    nine.excuse(Check::AFTER_A_THIRD_FAULT);
     void_from(&mut nine, first);
     let [three, four] = [3, 4].map(|seat| nine.twin(seat, &last_true));
     nine.split(&[&[0, 1, 2, three, four, 8, newcomer]]);
@@ -59,7 +60,7 @@ fn started_after_a_voiding(do_backups_predate_the_handover: bool) {
     let is_listed = [0, 3].map(|documents| {
         let mut nine = after_a_document();
         let holders = [0, 5, 6, 7];
-        let back_up_all = |nine: &Nine| holders.map(|host| back_up(nine, host).0);
+        let back_up_all = |nine: &Nine| holders.map(|host| back_up(nine, host).stored);
         let mut backups = back_up_all(&nine);
         let (newcomer, _) = approve_handover(&mut nine, START + 50);
         let first = go_ahead(&mut nine, 60);

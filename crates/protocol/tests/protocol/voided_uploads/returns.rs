@@ -113,6 +113,8 @@ fn so_it_is_if_the_list_moves_to_version_7_before_that_drop() {
     let mut base = (**nine.newest(0).body()).clone();
     base.merge_plan.as_mut().unwrap().next = 7;
     let base = nine.net.sign(base);
+    // The test has signed a second document of that period, with everybody's keys.
+    nine.excuse(&[Check::OneDocument, Check::NoContradiction]);
     (nine.hosts.iter_mut()).for_each(|it| *it.documents.last_mut().unwrap() = base.clone());
     nine.restart_ahead(0);
     next_document(&mut nine, 2);

@@ -8,7 +8,7 @@ fn recovers_an_upload_from_the_stall(voided: u64) -> bool {
     let mut nine = after_a_document();
     let last_true = nine.newest(0);
     nine.pass(6);
-    nine.is_lost = |_, _, message| matches!(message, Message::Propose(_));
+    nine.lose(|_, _, message| matches!(message, Message::Propose(_)));
     nine.pass(6);
     nine.split(&[&[0, 4, 5, 6, 7, 8]]);
     let upload = descriptor(&nine, 2, |_| {});
@@ -18,8 +18,11 @@ fn recovers_an_upload_from_the_stall(voided: u64) -> bool {
         last_true.period().next(),
         Period(last_true.period().0 + voided),
     );
+    if voided < 12 {
+        nine.excuse(&[Check::ReceiptHonoured]);
+    }
     nine.wipe(0);
-    nine.is_lost = |_, _, _| false;
+    nine.lose(|_, _, _| false);
     let [seven, eight] = [7, 8].map(|seat| nine.twin(seat, &last_true));
     nine.split(&[&[0, 1, 2, 3, seven, eight], &[0, 4]]);
     nine.pass(3);

@@ -35,11 +35,11 @@ fn undone_beside_an_open_upload(share_a_batch: bool) {
     let mut nine = nine();
     let uploads = [0, 1].map(|relay| retirement(&nine, relay));
     forget(&mut nine, |nine| {
-        nine.is_lost = |_, _, it| matches!(it, Message::Hold(_));
+        nine.lose(|_, _, it| matches!(it, Message::Hold(_)));
         assert_eq!(nine.receipt(7, &uploads[0]), None);
         nine.wait_for_document();
         assert!(is_retired(nine, 4, 0));
-        nine.is_lost = |_, _, _| false;
+        nine.lose(|_, _, _| false);
         let tickets = uploads.each_ref().map(|upload| {
             if !share_a_batch {
                 nine.wait(secs(1));
@@ -51,7 +51,7 @@ fn undone_beside_an_open_upload(share_a_batch: bool) {
         assert_eq!(first == second, share_a_batch);
     });
     nine.pass(1);
-    nine.is_lost = |from, _, it| is_a_holders_post(from, it);
+    nine.lose(|from, _, it| is_a_holders_post(from, it));
     nine.wait(PERIOD / 3);
     nine.split(&[WITH_LIARS]);
     nine.wait_for_document();
@@ -79,11 +79,11 @@ fn lost_disks_under_a_hidden_document(missed: u64) {
     show(&mut nine, 1, &[7]);
     let parent = nine.newest(1).id();
     nine.hide_losses(7);
-    nine.is_lost = |from, to, it| {
+    nine.lose(|from, to, it| {
         let is_document = matches!(it, Message::Published { .. } | Message::Body { .. });
         (4..8).contains(&from) && !(4..8).contains(&to) && (is_signature(it) || is_document)
             || matches!(it, Message::Hold(_))
-    };
+    });
     let hidden = complete_in_private(&mut nine, &uploads);
     nine.split(&[HONEST]);
     for holder in HOLDERS {
@@ -120,7 +120,7 @@ fn undone_by_a_chain_with_a_revocation(is_certified_again: bool) {
     });
     revoke_first_key(&mut nine, 10, 8);
     nine.pass(EXPIRED);
-    nine.is_lost = |_, _, it| is_unknown_to_0_4(it);
+    nine.lose(|_, _, it| is_unknown_to_0_4(it));
     nine.split(&[WITH_LIARS]);
     nine.wait_for_document();
     HOLDERS
@@ -150,12 +150,11 @@ fn unreachable_after_a_renewal(is_renewed: bool) -> (Nine, [SignedDescriptor; 1]
             upload.sign(&nine.net.network, &testing::key("relay", 2)),
         )
     });
-    nine.are_relays_up = false;
+    nine.are_relays_up = Some(false);
     nine.pass(7);
-    nine.is_lost = match is_renewed {
-        true => |from, _, it| is_a_holders_post(from, it) && !is_unknown_to_0_4(it),
-        false => |from, _, it| is_a_holders_post(from, it),
-    };
+    nine.lose(move |from, _, it| {
+        is_a_holders_post(from, it) && !(is_renewed && is_unknown_to_0_4(it))
+    });
     nine.split(&[WITH_LIARS]);
     nine.wait(PERIOD / 2);
     nine.split(&[OTHERS]);
@@ -180,7 +179,7 @@ fn control_the_renewed_relay_answers_again() {
     let (mut nine, uploads) = unreachable_after_a_renewal(true);
     nine.split(&[HONEST]);
     nine.pass(EXPIRED);
-    nine.are_relays_up = true;
+    nine.are_relays_up = Some(true);
     assert_listed_after_repair(&mut nine, &uploads);
 }
 
@@ -247,19 +246,19 @@ fn begun_again_beside_a_stale_upload(are_holders_told_before: bool) {
     nine.pass(1);
     leave_and_be_dropped(&mut nine, 2, 6, &[]);
     if !are_holders_told_before {
-        nine.is_lost = |_, _, it| is_unknown_to_0_4(it);
+        nine.lose(|_, _, it| is_unknown_to_0_4(it));
     }
     nine.split(&[ALL]);
     nine.pass(2);
     let uploads = forget(&mut nine, |nine| {
         // The holders accept no lower revision, so the liar has seats 1 to 3 accept it.
-        nine.is_lost = |_, to, it| {
+        nine.lose(|_, to, it| {
             is_unknown_to_0_4(it) || (1..4).contains(&to) && !matches!(it, Message::Admit(_))
-        };
+        });
         nine.split(&[ALL]);
         acknowledged(nine, descriptor(nine, 2, |_| {}))
     });
-    nine.is_lost = |_, _, _| false;
+    nine.lose(|_, _, _| false);
     nine.pass(EXPIRED);
     assert_listed_in_the_end(&mut nine, &uploads);
 }
@@ -280,7 +279,7 @@ fn control_word_of_the_drop_comes_before_the_new_upload() {
 fn recovered_beside_fast_clocks(is_on_the_fast_clock: bool) {
     let (mut nine, uploads) = forgotten_after(0);
     nine.pass(EXPIRED);
-    nine.is_lost = |_, _, it| is_unknown_to_0_4(it);
+    nine.lose(|_, _, it| is_unknown_to_0_4(it));
     nine.split(&[HONEST]);
     nine.wait_for_document();
     if !is_on_the_fast_clock {

@@ -1,21 +1,27 @@
-//! Real authorities in virtual time, which play a script.
+//! A world with honest authorities, two-faced liars and thieves, which plays a script.
 
 mod commands;
-mod driver;
 mod links;
 mod moves;
 mod operators;
+mod stage;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::{Deref, DerefMut},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Digest, Document, Height, Network, Period, PublicKey, SecretKey, Signer, Timestamp,
+    Digest, Flags, Height, Network, Period, PublicKey, SecretKey, Signer, Timestamp,
     testing::{self, TestNetwork},
 };
-use lanternway_protocol::{Authority, Input, Message, Stored};
+use lanternway_protocol::Message;
+use lanternway_world::{Backup, Check, Desk, Operator, World};
 
-use crate::{check::Record, script::*};
+use crate::{division, relics, script::*};
 
 pub const GENESIS: Timestamp = Timestamp(1_800_000_000_000);
 pub const PERIOD: Duration = Duration::from_secs(60);
@@ -24,25 +30,20 @@ const LEAD: Duration = Duration::from_secs(20);
 /// The relays that the first document lists.
 const LISTED: u32 = 6;
 
-pub struct Host {
+/// What the story knows of a host, besides what the world does.
+pub struct Part {
     pub identity: SecretKey,
-    pub id: PublicKey,
     /// Oldest first.
     pub keys: Vec<Signer>,
     /// The key that waits for the heal.
     reported: Option<Signer>,
-    pub node: Option<Authority>,
-    pub stored: Stored,
-    pub newest: Option<Document>,
     /// Its disk as each round's moves began.
-    backups: Vec<(Stored, Option<Document>)>,
-    pub clock_ahead_ms: u64,
+    backups: Vec<Backup>,
+    /// How far its clock is ahead, besides the periods that all are.
+    pub skew_ms: u64,
     /// Whom its links would let in.
     pub roster: Vec<PublicKey>,
-    pub published: BTreeMap<Period, Timestamp>,
     pub last_trouble: String,
-    /// While it is lost, how many more peers it needs.
-    pub awaited: Option<usize>,
     /// When it last caught up after being lost.
     pub recovered: Timestamp,
     pub is_founded: bool,
@@ -53,21 +54,13 @@ pub struct Host {
     is_off_path: bool,
 }
 
-impl Host {
-    /// Its first key is of no use in a chain that has revoked it, or is about to.
-    fn backdates(&self) -> bool {
-        let mut revocations = self.newest.iter().flat_map(|it| it.body().revocations());
-        self.backdates
-            && self.keys.iter().all(|key| key.certificate.revokes() == 0)
-            && revocations.all(|it| it.seat.0 < 7)
-    }
-}
-
-pub struct World {
-    pub net: TestNetwork,
-    pub hosts: Vec<Host>,
-    pub time: Timestamp,
-    pub record: Record,
+pub struct Story {
+    world: World,
+    /// By host.
+    pub cast: Vec<Part>,
+    /// The most that the network was ever divided, and the first round after which it was.
+    pub division: (usize, u64),
+    excused: &'static [Check],
     pub start: u64,
     is_traced: bool,
     /// What honest hosts have said since a test set this to an empty list.
@@ -87,21 +80,34 @@ pub struct World {
     hidden: [u64; HOSTS],
     /// Whom each host reaches.
     links: [Hosts; HOSTS],
-    inputs: BTreeMap<(Timestamp, usize, u64), Input>,
     waiting: Vec<Move>,
     due: Vec<Move>,
     /// The first of the periods that will be void, and how far all clocks are ahead in them.
     first_void: Option<Period>,
     periods_ahead: u32,
-    count: u64,
 }
 
-impl World {
-    pub fn new(start: u64) -> Self {
-        Self::of_version(start, lanternway_merge::MERGE_VERSION)
+impl Deref for Story {
+    type Target = World;
+
+    fn deref(&self) -> &World {
+        &self.world
+    }
+}
+
+impl DerefMut for Story {
+    fn deref_mut(&mut self) -> &mut World {
+        &mut self.world
+    }
+}
+
+impl Story {
+    /// A breach that [isn't excused](World::excuse) panics.
+    pub fn new(start: u64, excused: &'static [Check]) -> Self {
+        Self::of_version(start, excused, lanternway_merge::MERGE_VERSION)
     }
 
-    fn of_version(start: u64, merge_version: u32) -> Self {
+    fn of_version(start: u64, excused: &'static [Check], merge_version: u32) -> Self {
         let net = TestNetwork::new(GENESIS, PERIOD);
         let mut body = net.body(
             Period(start),
@@ -111,24 +117,19 @@ impl World {
         body.height = Height(start);
         body.merge_version = merge_version;
         let first = net.sign(body);
-        let host = |host: usize| {
-            let identity = testing::key(
-                "authority",
-                [0, 1, 2, 3, 4, 5, 6, 7, 8, 7, 8, 9, 10, 0, 1][host],
-            );
-            Host {
-                id: identity.public(),
+        let mut world = World::new(net, first.body().valid_after);
+        world.excuse(excused);
+        world.probe_time = Duration::from_millis(50);
+        world.checker.documents.first_period = relics::LAST.next();
+        let part = |(host, number)| {
+            let identity = testing::key("authority", number);
+            Part {
                 keys: vec![testing::signer(&identity, 1, 0)],
                 reported: None,
-                node: None,
-                stored: Stored::new(),
-                newest: Some(first.clone()),
                 backups: Vec::new(),
-                clock_ahead_ms: 0,
+                skew_ms: 0,
                 roster: Vec::new(),
-                published: BTreeMap::new(),
                 last_trouble: String::new(),
-                awaited: None,
                 recovered: GENESIS,
                 is_founded: host < 11,
                 voidings: 0,
@@ -137,10 +138,25 @@ impl World {
                 identity,
             }
         };
-        let mut world = Self {
-            hosts: (0..HOSTS).map(host).collect(),
-            time: first.body().valid_after,
-            record: Record::default(),
+        let identities = [0, 1, 2, 3, 4, 5, 6, 7, 8, 7, 8, 9, 10, 0, 1];
+        let cast = Vec::from_iter((0..HOSTS).zip(identities).map(part));
+        for part in &cast {
+            let host = world.add_host(part.keys[0].clone(), Some(first.clone()));
+            world.hosts[host].hides_losses = FACES.contains(host);
+            world.hosts[host].operator = Operator::at(Desk {
+                known: Flags::RUNNING | Flags::VALID,
+                set: Flags::RUNNING | Flags::VALID,
+                weight: Some(1000),
+                ..Desk::default()
+            });
+        }
+        (FIRST_FACES.iter()).for_each(|face| world.checker.add_liar(cast[face].identity.public()));
+        (THIEVES.iter()).for_each(|thief| world.checker.add_thief(thief));
+        let mut story = Self {
+            world,
+            cast,
+            division: (0, 0),
+            excused,
             start,
             is_traced: std::env::var_os("TRACE").is_some(),
             partition: (Verb::Cut, Hosts(0)),
@@ -154,17 +170,17 @@ impl World {
             talk_to: [HONEST, Hosts(0)],
             hidden: [0; HOSTS],
             links: Default::default(),
-            inputs: BTreeMap::new(),
             waiting: Vec::new(),
             due: Vec::new(),
             first_void: None,
             periods_ahead: 0,
-            count: 0,
-            net,
         };
-        world.record.published(&first);
-        (0..11).for_each(|host| world.start(host));
-        world
+        (0..11).for_each(|host| story.start(host));
+        story
+    }
+
+    pub fn id(&self, host: usize) -> PublicKey {
+        self.hosts[host].signer.identity
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -180,8 +196,11 @@ impl World {
         (moves.iter().filter(|it| it.round == 0)).for_each(|it| self.make(*it));
         let first = moves.iter().map(|it| it.round).find(|it| *it > 0);
         for round in first.unwrap_or(1)..=moves.last().map_or(0, |it| it.round) {
-            self.wait_until(self.cut(round) - LEAD);
-            self.record.note_division(round - 1, &self.hosts);
+            self.play_until(self.cut(round) - LEAD);
+            let score = division::score(self);
+            if score > self.division.0 {
+                self.division = (score, round - 1);
+            }
             self.back_up();
             self.waiting = moves
                 .iter()
@@ -197,7 +216,7 @@ impl World {
             for (ms, it) in timed {
                 let at = Timestamp(self.cut(round).0.strict_add_signed(ms));
                 // Moves of one instant come before anything else in it.
-                self.wait_until(at - Duration::from_millis(1));
+                self.play_until(at - Duration::from_millis(1));
                 self.make(it);
                 if it.verb == Verb::Heal {
                     return;
@@ -208,8 +227,8 @@ impl World {
 
     fn trace(&self, line: impl FnOnce() -> String) {
         if self.is_traced {
-            let round = self.network().schedule().round_at(self.time + LEAD);
-            let ms = self.time.0 as i64 - self.network().schedule().cut(round).0 as i64;
+            let round = self.network().schedule().round_at(self.time() + LEAD);
+            let ms = self.time().0 as i64 - self.network().schedule().cut(round).0 as i64;
             println!("period {round} {ms:>6}: {}", line());
         }
     }

@@ -1,37 +1,39 @@
 //! Who reaches whom, and what the liars keep back.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use lanternway_format::{PublicKey, Purpose};
-use lanternway_protocol::{Input, Message};
+use lanternway_protocol::Message;
 
-use super::{Host, World};
+use super::Story;
 use crate::script::*;
 
-impl World {
+impl Story {
     fn reaches(&self, from: usize, to: usize) -> bool {
         let (sender, receiver) = (&self.hosts[from], &self.hosts[to]);
-        let lets_in = |host: usize, other: &Host| {
-            FACES.has(host) || self.hosts[host].roster.contains(&other.id)
+        let lets_in = |host: usize, other: usize| {
+            FACES.contains(host) || self.cast[host].roster.contains(&self.id(other))
         };
         if sender.node.is_none()
             || receiver.node.is_none()
-            || sender.id == receiver.id
-            || !lets_in(from, receiver)
-            || !lets_in(to, sender)
+            || self.id(from) == self.id(to)
+            || !lets_in(from, to)
+            || !lets_in(to, from)
         {
             return false;
         }
-        if self.outside.has(from) || self.outside.has(to) {
+        if self.outside.contains(from) || self.outside.contains(to) {
             return false;
         }
         let (verb, away) = self.partition;
         let talks = |face, other| {
-            let pair = usize::from(SECOND_FACES.has(face));
-            self.talk_to[pair].has(other) || [FIRST_FACES, SECOND_FACES][pair].has(other)
+            let pair = usize::from(SECOND_FACES.contains(face));
+            self.talk_to[pair].contains(other) || [FIRST_FACES, SECOND_FACES][pair].contains(other)
         };
-        match (away.has(from), away.has(to)) {
-            _ if FACES.has(from) => talks(from, to),
-            _ if FACES.has(to) => talks(to, from),
+        match (away.contains(from), away.contains(to)) {
+            _ if FACES.contains(from) => talks(from, to),
+            _ if FACES.contains(to) => talks(to, from),
             (false, false) => true,
             (true, true) => verb != Verb::Alone,
             (true, false) => verb == Verb::Deaf,
@@ -44,16 +46,15 @@ impl World {
         for from in 0..HOSTS {
             let now = Hosts::from_iter((0..HOSTS).filter(|to| self.reaches(from, *to)));
             for to in now.without(self.links[from]).iter() {
-                self.give_after(1, from, Input::Connected(self.hosts[to].id));
-                self.give_after(1, to, Input::Connected(self.hosts[from].id));
+                self.connect_after(Duration::from_millis(1), from, to);
+                self.connect_after(Duration::from_millis(1), to, from);
             }
             self.links[from] = now;
         }
     }
 
     pub(super) fn notice(&mut self, host: usize, message: &Message) {
-        if HONEST.has(host) {
-            self.record.said(host, message);
+        if HONEST.contains(host) {
             self.tap.iter_mut().for_each(|it| it.push(message.clone()));
         }
         let is_news = !matches!(
@@ -71,17 +72,21 @@ impl World {
     pub(super) fn send(&mut self, host: usize, to: PublicKey, bytes: &Bytes, message: &Message) {
         for other in self.links[host].iter() {
             // The liars can pass on whatever goes to all. Of a question with a nonce they have only their own.
-            let is_passed_on = self.hosts[other].is_off_path
-                && HONEST.has(host)
+            let is_passed_on = self.cast[other].is_off_path
+                && HONEST.contains(host)
                 && matches!(message, Message::Ping { .. } | Message::CatchUp { .. });
-            if self.hosts[if is_passed_on { 7 } else { other }].id != to {
+            if self.id(if is_passed_on { 7 } else { other }) != to {
                 continue;
             }
-            if FACES.has(other) && HONEST.has(host) && matches!(message, Message::Handover { .. }) {
+            if FACES.contains(other)
+                && HONEST.contains(host)
+                && matches!(message, Message::Handover { .. })
+            {
                 self.overheard = Some(bytes.clone());
             }
             let is_hidden = |step: Step| {
-                (FACES.has(host) || FACES.has(other)) && self.hidden[other] >> step as u64 & 1 == 1
+                (FACES.contains(host) || FACES.contains(other))
+                    && self.hidden[other] >> step as u64 & 1 == 1
             };
             let mut bytes = bytes.clone();
             if step_of(message).is_some_and(is_hidden) {
@@ -95,8 +100,8 @@ impl World {
                 }
                 bytes = message.encode();
             }
-            let (from, latency_ms) = (self.hosts[host].id, [40, 40, 80][(host + other) % 3]);
-            self.give_after(latency_ms, other, Input::Message { from, bytes });
+            let latency = Duration::from_millis([40, 40, 80][(host + other) % 3]);
+            self.deliver_after(latency, (host, other), bytes);
         }
     }
 }
