@@ -5,15 +5,15 @@
 use std::sync::LazyLock;
 
 use lanternway_format::{Document, Trust, binary};
-use lanternway_fuzz::world::{Recorder, World};
+use lanternway_fuzz::run::{Recorder, Run};
 use lanternway_protocol::{Certified, Evidence, Message};
 
 static KNOWN: LazyLock<(Trust, Vec<Document>)> = LazyLock::new(|| {
     let honest = &mut ();
-    let world = World::run(0, honest);
+    let world = Run::play(0, honest).world;
     (
-        world.network.trust(),
-        world.documents.into_values().collect(),
+        world.net.trust(),
+        world.checker.documents.all().cloned().collect(),
     )
 });
 
@@ -37,7 +37,7 @@ fn run(input: &[u8]) {
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let evidence = World::run(0, &mut ()).evidence;
+    let evidence = Run::play(0, &mut ()).evidence;
     let messages = Recorder::of(0).sent.into_iter().map(Vec::from);
     evidence.iter().map(binary::seal).chain(messages).collect()
 }

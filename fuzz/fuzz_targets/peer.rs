@@ -1,4 +1,4 @@
-//! A lying peer's messages, fed to live authorities. See [`World`] for what must hold.
+//! A lying peer's messages, fed to live authorities. See [`Run`] for what must hold.
 
 #![no_main]
 
@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lanternway_format::{Digest, SignedDescriptor};
 use lanternway_fuzz::{
     DOCUMENTS, SEATS,
-    world::{Recorder, Tamper, World},
+    run::{Recorder, Run, Tamper},
 };
 use lanternway_protocol::{
     Equivocation, Message,
@@ -58,7 +58,7 @@ fn run(input: &[u8]) -> Option<()> {
         });
         rest = end.map_or(&[], |end| &tail[end + SEPARATOR.len()..]);
     }
-    World::run(seat % SEATS, &mut Liar { lies, sent: 0 });
+    Run::play(seat % SEATS, &mut Liar { lies, sent: 0 });
     Some(())
 }
 

@@ -3,7 +3,7 @@
 #![no_main]
 
 use lanternway_format::Receipt;
-use lanternway_fuzz::{OPEN, world::World};
+use lanternway_fuzz::{OPEN, run::Run};
 
 fn run(input: &[u8]) {
     let Ok(receipt) = Receipt::parse(input) else {
@@ -18,7 +18,7 @@ fn run(input: &[u8]) {
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let mut receipts = World::run(0, &mut ()).receipts;
+    let mut receipts = Run::play(0, &mut ()).receipts;
     for stamp in receipts.iter_mut().flat_map(|receipt| &mut receipt.stamps) {
         stamp.endorsement.certificate = OPEN.signers[stamp.endorsement.seat.index()].certificate;
     }

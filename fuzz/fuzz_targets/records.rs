@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use lanternway_fuzz::{
     SEATS,
-    world::{Recorder, Tamper, World},
+    run::{Recorder, Run, Tamper},
 };
 use lanternway_protocol::{StoragePlace, Stored};
 
@@ -23,7 +23,7 @@ struct Damage<'a> {
 
 fn run(input: &[u8]) {
     if let [seat, record, content @ ..] = input {
-        World::run(
+        Run::play(
             seat % SEATS,
             &mut Damage {
                 record: usize::from(*record),

@@ -1,6 +1,6 @@
 //! What the fuzz targets share: a small network, valid inputs, and checks on a decoded document.
 
-pub mod world;
+pub mod run;
 
 use std::{
     fs,
