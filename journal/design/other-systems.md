@@ -11,7 +11,7 @@ Nearly all users are on Windows, macOS, Android and iOS, and the client had run 
 | TLS in type checks | Cargo is told to pass over `ring`'s build script | Checking without TLS, which left each system's roots unchecked |
 
 The fallback from `F_FULLFSYNC`, the sync of a folder on Windows, Mozilla's roots there, the freeing of a paused holder's lock and the datagram that is
-longer than its buffer follow from those systems' manuals, and have no test. A lock on a folder is still local to one host on NFS.
+longer than its buffer follow from those systems' manuals, and have no test.
 
 ## What went wrong
 

@@ -12,7 +12,7 @@ use lanternway_announce::{
     AddressError, Addresses, Agent, Description, Event, Margin, describe, set_addresses,
 };
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
-use lanternway_files::{create_dir, create_private_dir, keyring::Keyring, lock_dir};
+use lanternway_files::{FolderLock, create_dir, create_private_dir, keyring::Keyring};
 use lanternway_format::{Network, Role};
 use lanternway_net::accept::listen_address;
 use lanternway_net::{Clock, Endpoint};
@@ -287,13 +287,13 @@ async fn resolve(endpoint: &Endpoint) -> Result<SocketAddr, CacheError> {
 }
 
 /// Keeps a second cache out, whose start would clear away this one's drafts.
-fn claim(data_dir: &Path) -> Result<File, FileError> {
+fn claim(data_dir: &Path) -> Result<FolderLock, FileError> {
     lanternway_files::check_not_an_authoritys(data_dir)?;
     create_dir(data_dir).map_err(|error| FileError::new(data_dir, error))?;
     // A relay's agent may share the folder, and locks that itself. A cache on a full or read-only disk still serves.
     let inner = data_dir.join(LOCK_FOLDER);
     let has_inner = create_dir(&inner).and_then(|()| File::open(&inner)).is_ok();
-    lock_dir(
+    FolderLock::take(
         if has_inner { &inner } else { data_dir },
         "another server is using this folder; each needs its own data_dir",
     )

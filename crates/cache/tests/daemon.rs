@@ -651,7 +651,7 @@ async fn a_cache_can_share_the_folder_that_a_relays_agent_has_locked() {
     let mut agents_lock = None;
     let share = |config: &mut Config| {
         fs::create_dir(&config.data_dir).unwrap();
-        agents_lock = Some(lanternway_files::lock_dir(&config.data_dir, "").unwrap());
+        agents_lock = Some(lanternway_files::FolderLock::take(&config.data_dir, "").unwrap());
     };
     let cache = Cache::start_at(free_address(), &network(1, free_address(), &[]), &[], share);
     cache.first_answer("/metrics").await;

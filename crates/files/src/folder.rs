@@ -1,4 +1,4 @@
-//! Making and locking folders. A synced file is still lost in a power cut if its folder's own name wasn't synced.
+//! Making folders. A synced file is still lost in a power cut if its folder's own name wasn't synced.
 
 use std::{io, path::Path};
 
@@ -28,20 +28,4 @@ pub fn create_dir(dir: &Path) -> io::Result<()> {
 /// As [`create_dir`], for a folder that only its owner can enter. Those above it may hold other users' folders too.
 pub fn create_private_dir(dir: &Path) -> Result<(), FileError> {
     create_folder(dir, 0o700).map_err(|error| FileError::new(dir, error))
-}
-
-/// Locks a folder for as long as the returned file is open. The error is `if_taken` if another process keeps it.
-#[cfg(unix)]
-pub fn lock_dir(dir: &Path, if_taken: &str) -> Result<std::fs::File, FileError> {
-    use std::fs::{File, TryLockError};
-
-    let lock = File::open(dir).map_err(|error| FileError::new(dir, error))?;
-    match crate::take_over(
-        || lock.try_lock(),
-        |it| matches!(it, TryLockError::WouldBlock),
-    ) {
-        Ok(()) => Ok(lock),
-        Err(TryLockError::WouldBlock) => Err(FileError::new(dir, if_taken)),
-        Err(TryLockError::Error(error)) => Err(FileError::new(dir, error)),
-    }
 }

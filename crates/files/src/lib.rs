@@ -9,6 +9,8 @@ pub mod config;
 mod draft;
 #[cfg(not(target_family = "wasm"))]
 mod folder;
+#[cfg(unix)]
+mod folder_lock;
 #[cfg(feature = "operator")]
 pub mod founding;
 pub mod fs;
@@ -31,10 +33,10 @@ mod takeover;
 
 pub use config::read_network;
 pub use draft::Draft;
-#[cfg(unix)]
-pub use folder::lock_dir;
 #[cfg(not(target_family = "wasm"))]
 pub use folder::{AUTHORITY_RECORDS, check_not_an_authoritys, create_dir, create_private_dir};
+#[cfg(unix)]
+pub use folder_lock::FolderLock;
 pub use lock::Lock;
 #[cfg(unix)]
 pub use privacy::make_private;

@@ -1,13 +1,12 @@
 //! A relay's folder, which one process holds at a time.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use curve25519_dalek::MontgomeryPoint;
 use lanternway_announce::Acknowledgement;
 use lanternway_files::config::{self, FileError};
 use lanternway_files::create_private_dir;
-use lanternway_files::{Draft, checked, lock_dir};
+use lanternway_files::{Draft, FolderLock, checked};
 use lanternway_format::{Descriptor, MAX_DESCRIPTOR_BYTES, Network, PublicKey, SignedDescriptor};
 
 use crate::evidence;
@@ -20,14 +19,14 @@ const REVISION: &str = "revision";
 
 pub(crate) struct Folder {
     dir: PathBuf,
-    _lock: File,
+    _lock: FolderLock,
 }
 
 impl Folder {
     pub fn open(dir: &Path) -> Result<Self, FileError> {
         lanternway_files::check_not_an_authoritys(dir)?;
         create_private_dir(dir)?;
-        let lock = lock_dir(dir, "another relay is using this folder; stop it first")?;
+        let lock = FolderLock::take(dir, "another relay is using this folder; stop it first")?;
         Draft::remove_all(dir);
         Ok(Self {
             dir: dir.into(),

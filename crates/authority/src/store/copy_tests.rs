@@ -1,6 +1,6 @@
 //! Telling folders that were copied from those that the authority wrote.
 
-use std::{fs, path::PathBuf};
+use std::{fs, fs::File, path::PathBuf};
 
 use super::{
     tests::{Folders, change},

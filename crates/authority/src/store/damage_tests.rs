@@ -1,6 +1,6 @@
 //! One flipped bit, anywhere in any of the store's files.
 
-use std::{fs, path::PathBuf};
+use std::{fs, fs::File, path::PathBuf};
 
 use rand::{Rng as _, SeedableRng as _, rngs::StdRng};
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use lanternway_files::config::FileError;
-use lanternway_files::lock_dir;
+use lanternway_files::FolderLock;
 use lanternway_format::{Digest, PublicKey};
 use rustix::{fs::Access, io::Errno};
 
@@ -28,10 +28,10 @@ fn runtime_parent(list: &OsStr) -> PathBuf {
     first.unwrap_or("/dev/shm".into())
 }
 
-/// Creates the folder if need be, and locks it for as long as the returned file is open.
-pub fn claim(folder: &Path) -> Result<File, FileError> {
+/// Creates the folder if need be, and locks it.
+pub fn claim(folder: &Path) -> Result<FolderLock, FileError> {
     lanternway_files::create_private_dir(folder)?;
-    lock_dir(
+    FolderLock::take(
         folder,
         "another authority is using this folder; each needs its own keys, data_dir and runtime_dir",
     )

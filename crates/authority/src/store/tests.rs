@@ -1,6 +1,6 @@
 use lanternway_net::Clock;
 use lanternway_protocol::REVOCATIONS_KEY;
-use std::{fs, path::PathBuf};
+use std::{fs, fs::File, path::PathBuf};
 
 use tempfile::TempDir;
 
