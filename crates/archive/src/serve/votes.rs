@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use http::StatusCode;
-use lanternway_format::{Digest, DocumentId, Fingerprint, Flags, Nickname, Profile, Seat, Trust};
-use lanternway_merge::Opinion;
+use lanternway_format::{Digest, DocumentId, Fallback, Fingerprint, Flags, Nickname, Profile, Seat, Trust};
+use lanternway_merge::{Opinion, Settings};
 use lanternway_protocol::Evidence;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -74,17 +74,7 @@ pub fn of(store: &Store, id: DocumentId, query: &str) -> Result<Votes, Refusal> 
         }
         let vote = (signed.open(&trust, parent.as_deref()))
             .map_err(|error| missing(format!("this release can't read those votes: {error}")))?;
-        let settings = &vote.settings;
-        votes.votes.push(json!({
-            "authority": name,
-            "uploads": vote.uploads,
-            "params": settings.params,
-            "int_params": settings.int_params,
-            "recommended_versions": settings.recommended_versions,
-            "recommended_relay_versions": settings.recommended_relay_versions,
-            "required_version": settings.required_version,
-            "merge_versions": settings.merge.versions,
-        }));
+        votes.votes.push(summary(name, &vote.uploads, &vote.settings));
         if wanted.is_some() {
             let uploads = evidence.unchecked_uploads(&trust);
             let uploads = BTreeMap::from_iter(uploads.map(|it| (it.digest(), it)));
@@ -108,6 +98,36 @@ pub fn of(store: &Store, id: DocumentId, query: &str) -> Result<Votes, Refusal> 
     Ok(votes)
 }
 
+fn summary(authority: &str, uploads: &impl Serialize, settings: &Settings) -> Value {
+    // Each is named, so that no new opinion is left out unnoticed. Keys, shares and void periods are no opinions.
+    let Settings {
+        params,
+        int_params,
+        recommended_versions,
+        recommended_relay_versions,
+        required_version,
+        fallbacks,
+        merge,
+        sealing_key: _,
+        checkpoint_key: _,
+        random: _,
+        void: _,
+    } = settings;
+    let fallbacks = (fallbacks.clone())
+        .map(|all| Vec::from_iter(all.into_iter().map(|(url, keys)| Fallback { url, keys })));
+    json!({
+        "authority": authority,
+        "uploads": uploads,
+        "params": params,
+        "int_params": int_params,
+        "recommended_versions": recommended_versions,
+        "recommended_relay_versions": recommended_relay_versions,
+        "required_version": required_version,
+        "fallbacks": fallbacks,
+        "merge_versions": merge.versions,
+    })
+}
+
 fn ballot(profile: &Profile, upload: Option<Digest>, opinion: &Opinion) -> Ballot {
     let names = |flags: Flags| flags.names().collect();
     Ballot {
@@ -119,4 +139,18 @@ fn ballot(profile: &Profile, upload: Option<Digest>, opinion: &Opinion) -> Ballo
         weight: opinion.weight,
         measured: opinion.measured,
     }
+}
+
+#[test]
+fn a_vote_shows_its_fallbacks_and_tells_none_from_an_abstention() {
+    let shown = |fallbacks| {
+        let settings = Settings {
+            fallbacks,
+            ..Settings::default()
+        };
+        summary("a", &(), &settings)["fallbacks"].take()
+    };
+    let Fallback { url, keys } = "http://a.test:80".to_owned().try_into().unwrap();
+    assert_eq!(shown(Some([(url, keys)].into())), json!(["http://a.test:80"]));
+    assert_eq!([shown(Some([].into())), shown(None)], [json!([]), json!(null)]);
 }
