@@ -21,3 +21,11 @@ If a period has begun meanwhile, it downloads once more.
 ## Cost
 
 Such a refresh takes a second download.
+
+## The top could also pass during the save
+
+Once in 200 runs on overfilled cores, a `fetch` again reported a stale list though a fresh one was served. That run left no more than this, so its cause is not proved.
+Reading found one way. The clock was looked at when the download ended, and the refresh then weighed the servers' times, tried unheard guards again and saved, which takes seconds on a full machine.
+
+It now looks once more as its last step, and still goes on only once. `a_refresh_gets_the_new_list_whichever_look_at_the_clock_first_shows_the_top` moves the top past each reading of the clock in turn.
+The top can still pass while `--out` or the annex is written. The report of a stale list is then true, as it would be a moment after any exit.

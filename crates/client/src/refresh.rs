@@ -73,18 +73,31 @@ impl Client {
         let (mut via, mut report) = self.download_from_any(first, None).await;
         // What servers said before the top says nothing of the new period. Once is enough, or a link
         // that takes a period for a list would never be done.
-        let second = present();
-        let was_answered = match report.outcome {
-            Outcome::Current => true,
-            Outcome::Exhausted => report.stale_answers() > 0,
-            Outcome::TimedOut => false,
+        let is_outrun = |report: &Report| {
+            let was_answered = match report.outcome {
+                Outcome::Current => true,
+                Outcome::Exhausted => report.stale_answers() > 0,
+                Outcome::TimedOut => false,
+            };
+            was_answered && Some(present().wanted) > report.held.max(Some(first.wanted))
         };
-        if was_answered && second.wanted > first.wanted && report.held < Some(second.wanted) {
-            let (later_via, later) = self.download_from_any(second, None).await;
-            (via, report) = (via.max(later_via), joined(report, later));
+        let go_on = |via: Via, report| async move {
+            let (later_via, later) = self.download_from_any(present(), None).await;
+            (via.max(later_via), joined(report, later))
+        };
+        let has_gone_on = is_outrun(&report);
+        if has_gone_on {
+            (via, report) = go_on(via, report).await;
         }
         let newest = self.newest_period();
-        let refresh = self.conclude(via, report, began).await;
+        let refresh = match self.conclude(via, report, began).await {
+            // The save alone can take seconds.
+            Ok(refresh) if !has_gone_on && is_outrun(&refresh.report) => {
+                (via, report) = go_on(refresh.via, refresh.report).await;
+                self.conclude(via, report, began).await
+            }
+            refresh => refresh,
+        };
         // A list that has only now been given up kept the true one from being asked for.
         if refresh.is_err() && self.newest_period() < newest {
             let (via, report) = self.download_from_any(present(), None).await;

@@ -261,6 +261,29 @@ async fn a_refresh_that_runs_across_the_top_gets_the_new_list() {
     }
 }
 
+/// A slow save or a full processor can put the top between any two steps.
+#[tokio::test(start_paused = true)]
+async fn a_refresh_gets_the_new_list_whichever_look_at_the_clock_first_shows_the_top() {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    let (world, links) = (World::new([address(0)]), Links::default());
+    links.put(0, Cache::new(&world.up_to(101), Honest));
+    world.sleep_until(world.top_of(101)).await;
+    for early_looks in 0.. {
+        let looks = std::sync::Arc::new(AtomicUsize::new(0));
+        let (top, counted) = (world.top_of(101), looks.clone());
+        let clock =
+            move || top - ROUND_TRIP * u32::from(counted.fetch_add(1, Relaxed) < early_looks);
+        let client = world.client().clock(clock).holding(world.document(100));
+        let client = client.transport(links.clone()).build().unwrap();
+        let period = client.refresh().await.unwrap().directory.period();
+        if looks.load(Relaxed) <= early_looks {
+            return assert_eq!(period, Period(100));
+        }
+        assert_eq!(period, Period(101), "after {early_looks} looks");
+    }
+}
+
 /// The machine sleeps from period 97 to 100 just after it has begun a download, and the first server
 /// then gives it list 98.
 #[tokio::test(start_paused = true)]
