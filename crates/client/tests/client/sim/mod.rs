@@ -31,6 +31,8 @@ pub const DELTA_BYTES: usize = 2_000;
 pub const LARGE_BASE: u64 = 78;
 pub const LONG_BASE: u64 = 20;
 pub const HUGE_BASE: u64 = 77;
+/// The delta from this one comes whole by datagram, and has blocks on a stream.
+pub const MIDDLING_BASE: u64 = 76;
 const KEY: PublicKey = PublicKey([9; 32]);
 const FIRST_WINDOW_BYTES: usize = 14_480;
 
@@ -241,6 +243,7 @@ impl Net {
 pub fn update(held: u64, period: u64) -> Bytes {
     let length = match held {
         0 => SNAPSHOT_BYTES,
+        MIDDLING_BASE => 17_000,
         LARGE_BASE => 130_000,
         HUGE_BASE => 3_000_000,
         LONG_BASE => 400_000,

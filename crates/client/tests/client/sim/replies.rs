@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lanternway_download::Offence;
 use lanternway_download::machine::{Answer, Event, Head, LinkId};
 use lanternway_format::Period;
-use lanternway_net::datagram::MAX_LINE_WAIT;
+use lanternway_net::datagram::{MAX_LINE_WAIT, MAX_REPLY_BYTES};
 use lanternway_net::seal::Outline;
 
 use super::wire::{Step, Wire};
@@ -56,6 +56,9 @@ impl Wire<'_> {
             }
             Request::Outline | Request::Sealed(0) => {
                 Answer::Outline(self.outline(number, period, &body))
+            }
+            _ if by_datagram && conduct != Conduct::Full && body.len() <= MAX_REPLY_BYTES => {
+                Answer::Body(head)
             }
             Request::Sealed(..)
                 if self.net.pulls
