@@ -105,7 +105,9 @@ impl Client {
                 }
             }
             let pacer = retries.get_or_insert_with(Retries::default);
-            let attempt = pacer.next_try(&schedule, self.period_reached(), self.now());
+            let caches = self.caches(self.held().lists.newest());
+            let attempt = pacer.next_try(&schedule, &caches, self.period_reached(), self.now());
+            drop(caches);
             let (result, miss) = self.download(attempt, &watches).await;
             let is_split = (result.as_ref()).is_ok_and(|it| it.report.other_base.is_some());
             observe(result);

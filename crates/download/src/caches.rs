@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lanternway_format::{
     FallbackKeys, Handover, Introduction, LeanBody, LeanEntry, Network, Period, PublicKey,
@@ -14,6 +15,10 @@ use rand::RngExt;
 
 /// Draws that may hit an unwanted server before the table is searched instead.
 const MAX_DRAWS: usize = 16;
+/// A network with this many fallbacks has witnesses enough, and an outage spares its authorities.
+pub(crate) const FALLBACKS_ENOUGH: usize = 3;
+/// What one question from each client of one cache takes of a core: 4,000 of them at 125 µs.
+const WORK_FOR_A_CACHES_CLIENTS: Duration = Duration::from_millis(500);
 
 /// How to reach one server.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,6 +105,14 @@ impl Caches {
     /// Whether some authority's key is known, so that the path can't speak for it.
     pub fn has_sealed_authority(&self) -> bool {
         (self.authorities.rows.iter()).any(|(server, _)| server.key.is_some())
+    }
+
+    /// How long the witnesses need to answer one question from every client. The listed caches tell how many those are.
+    pub fn witnesses_turn(&self) -> Duration {
+        let fallbacks = self.fallbacks.len();
+        let witnesses =
+            fallbacks + self.authorities.len() * usize::from(fallbacks < FALLBACKS_ENOUGH);
+        WORK_FOR_A_CACHES_CLIENTS * self.listed.len() as u32 / witnesses.max(1) as u32
     }
 
     /// Whether both know the authorities by the same addresses and keys.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lanternway_format::{Period, Schedule, Timestamp};
 use lanternway_net::Backoff;
 
-use crate::{Offence, Report, Witnesses};
+use crate::{Caches, Offence, Policy, Report, Witnesses};
 
 const MIN_PAUSE: Duration = Duration::from_millis(50);
 const MAX_FIRST_BACKOFF: Duration = Duration::from_secs(2);
@@ -42,6 +42,8 @@ pub struct Retries {
     unanswered: u32,
     /// When the witnesses were first asked, and how many have been since.
     check: Option<(Timestamp, usize)>,
+    /// Whether they were scarce at the last try, so that no haste brings the next one's turn.
+    were_scarce: bool,
 }
 
 /// One download to make.
@@ -90,21 +92,42 @@ impl Retries {
     ///
     /// A list that isn't due yet is likely to be missing everywhere. About one that is due, the
     /// witnesses are asked a few at a time, and each once a period, or an outage would swamp them.
-    pub fn next_try(&self, schedule: &Schedule, newest: Option<Period>, now: Timestamp) -> Try {
+    pub fn next_try(
+        &mut self,
+        schedule: &Schedule,
+        caches: &Caches,
+        newest: Option<Period>,
+        now: Timestamp,
+    ) -> Try {
         let wanted = schedule
             .period_at(now)
             .max(newest.map_or(Period(0), Period::next));
         let is_due = now >= schedule.deadline(wanted) || wanted <= schedule.period_at(now);
-        let skip = self.witnesses_asked(schedule, now);
+        let time_to_top = time_to_top(schedule, wanted, now);
+        let scarce = scarce_witnesses(caches, time_to_top);
+        self.were_scarce = scarce.is_some();
+        // Whatever number of caches is listed, some witness is asked in each period.
+        let turn = scarce.map_or(Duration::ZERO, |_| {
+            caches.witnesses_turn().min(schedule.length)
+        });
+        // A check that is dated in the future was made under a wrong clock, and doesn't count.
+        let lasts = schedule.length.max(turn * Witnesses::ALL.count as u32);
+        self.check
+            .take_if(|(began, _)| !(*began..*began + lasts).contains(&now));
+        let (began, skip) = self.check.unwrap_or((now, 0));
+        let room = scarce.map_or(usize::MAX, |at_once| {
+            let turns = now.since(began).div_duration_f64(turn) as usize;
+            at_once.min((at_once + turns).saturating_sub(skip))
+        });
         let step = if now < schedule.valid_after(wanted) {
             WITNESSES_BEFORE_THE_TOP
         } else {
             WITNESSES_AT_A_TIME
         };
-        let count = step.min(Witnesses::ALL.count.saturating_sub(skip));
+        let count = (step.min(room)).min(Witnesses::ALL.count.saturating_sub(skip));
         Try {
             wanted,
-            time_to_top: time_to_top(schedule, wanted, now),
+            time_to_top,
             witnesses: match is_due && count > 0 {
                 true => Witnesses { skip, count },
                 false => Witnesses::NONE,
@@ -151,8 +174,8 @@ impl Retries {
         // All witnesses must be heard before the top, if that is still ahead. A try that began before the
         // deadline has asked none, however late it ends.
         let soon = time_to_top(schedule, last.wanted, now).map(|time| time / 4);
-        let has_more_to_hear = (1..Witnesses::ALL.count).contains(&asked)
-            || soon.is_some() && self.witnesses_asked(schedule, now) == 0;
+        let has_more_to_hear = (1..Witnesses::ALL.count).contains(&asked) && !self.were_scarce
+            || soon.is_some() && self.check.is_none();
         let wait = match self.unanswered.checked_sub(1) {
             None if has_more_to_hear => (poll_interval / 2)
                 .min(soon.unwrap_or(Duration::MAX))
@@ -180,14 +203,14 @@ impl Retries {
         let spread = if wait == poll_interval { 4 } else { 2 };
         between(now + wait - wait / spread, now + wait, fraction)
     }
+}
 
-    /// A check that is dated in the future was made under a wrong clock, and doesn't count.
-    fn witnesses_asked(&self, schedule: &Schedule, now: Timestamp) -> usize {
-        let recent = self
-            .check
-            .filter(|(began, _)| (*began..*began + schedule.length).contains(&now));
-        recent.map_or(0, |(_, asked)| asked)
-    }
+/// How many witnesses each client may ask at once in an outage, if they are too few for the usual number. They must
+/// have answered all by the top, or before they count as silent. See `journal/speed/witnesses-take-turns.md`.
+pub(crate) fn scarce_witnesses(caches: &Caches, time_to_top: Option<Duration>) -> Option<usize> {
+    let time = (time_to_top.unwrap_or_default()).max(Policy::DIRECT.silence_limit);
+    let at_once = time.div_duration_f64(caches.witnesses_turn()) as usize;
+    (at_once < WITNESSES_BEFORE_THE_TOP).then_some(at_once.max(1))
 }
 
 /// How often a late list is asked for.

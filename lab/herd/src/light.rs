@@ -42,13 +42,12 @@ pub(crate) async fn run(
     loop {
         let newest = comparer.newest.clone();
         let (now, newest_period) = (assignment.now(), newest.as_deref().map(Held::period));
-        let attempt = retries.next_try(schedule, newest_period, now);
+        let caches = (newest.as_ref()).map_or(&library.fallbacks, |held| &held.caches);
+        let attempt = retries.next_try(schedule, caches, newest_period, now);
         let job = Job {
             hinted: &[],
             starts_with_map: false,
-            caches: newest
-                .as_ref()
-                .map_or(&library.fallbacks, |held| &held.caches),
+            caches,
             base: comparer.base.as_deref().map(Held::period),
             newest: newest.as_deref().map(Held::period),
             form: library.form,

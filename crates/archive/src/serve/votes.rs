@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use http::StatusCode;
-use lanternway_format::{Digest, DocumentId, Fallback, Fingerprint, Flags, Nickname, Profile, Seat, Trust};
+use lanternway_format::{
+    Digest, DocumentId, Fallback, Fingerprint, Flags, Nickname, Profile, Seat, Trust,
+};
 use lanternway_merge::{Opinion, Settings};
 use lanternway_protocol::Evidence;
 use serde::Serialize;
@@ -74,7 +76,9 @@ pub fn of(store: &Store, id: DocumentId, query: &str) -> Result<Votes, Refusal> 
         }
         let vote = (signed.open(&trust, parent.as_deref()))
             .map_err(|error| missing(format!("this release can't read those votes: {error}")))?;
-        votes.votes.push(summary(name, &vote.uploads, &vote.settings));
+        votes
+            .votes
+            .push(summary(name, &vote.uploads, &vote.settings));
         if wanted.is_some() {
             let uploads = evidence.unchecked_uploads(&trust);
             let uploads = BTreeMap::from_iter(uploads.map(|it| (it.digest(), it)));
@@ -151,6 +155,12 @@ fn a_vote_shows_its_fallbacks_and_tells_none_from_an_abstention() {
         summary("a", &(), &settings)["fallbacks"].take()
     };
     let Fallback { url, keys } = "http://a.test:80".to_owned().try_into().unwrap();
-    assert_eq!(shown(Some([(url, keys)].into())), json!(["http://a.test:80"]));
-    assert_eq!([shown(Some([].into())), shown(None)], [json!([]), json!(null)]);
+    assert_eq!(
+        shown(Some([(url, keys)].into())),
+        json!(["http://a.test:80"])
+    );
+    assert_eq!(
+        [shown(Some([].into())), shown(None)],
+        [json!([]), json!(null)]
+    );
 }

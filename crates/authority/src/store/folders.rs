@@ -8,8 +8,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use lanternway_files::config::FileError;
 use lanternway_files::FolderLock;
+use lanternway_files::config::FileError;
 use lanternway_format::{Digest, PublicKey};
 use rustix::{fs::Access, io::Errno};
 

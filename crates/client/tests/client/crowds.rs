@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use lanternway_download::pace::{Miss, Retries};
-use lanternway_download::{Outcome, Witnesses};
+use lanternway_download::{Fault, Offence, Outcome, Witnesses};
 use lanternway_format::Period;
 
 use crate::mock::ROUND_TRIP;
 use crate::scripted::{AUTHORITY as FIRST_AUTHORITY, NO_QUEUE, SECOND, Stage, cache, holding};
 use crate::sim::Conduct::{self, *};
-use crate::sim::{AUTHORITY, Net, Run};
+use crate::sim::{AUTHORITY, MIDDLING_BASE, Net, Run};
 use crate::world::{PERIOD, World};
 
 /// The guards lag, and three fallbacks are silent. The fourth is given.
@@ -134,9 +134,16 @@ fn a_client_that_has_asked_all_its_witnesses_asks_none_again_for_a_period() {
     let mut net = beside_silent_fallbacks(Down);
     net.authorities = Some(Frozen(99));
     let (mut retries, miss) = (Retries::default(), Miss::of(&net.warm(0).report));
-    let first = retries.next_try(schedule, held, top);
+    let caches = net.caches(true);
+    let first = retries.next_try(schedule, &caches, held, top);
     retries.handle_miss(schedule, first, miss, top, true, 0.5);
-    let asks_any = |time| retries.next_try(schedule, held, time).witnesses.count > 0;
+    let mut asks_any = |time| {
+        retries
+            .next_try(schedule, &caches, held, time)
+            .witnesses
+            .count
+            > 0
+    };
     assert!(!asks_any(top + SECOND) && !asks_any(top + PERIOD - SECOND) && asks_any(top + PERIOD));
 }
 
@@ -217,5 +224,133 @@ fn such_a_refusal_costs_no_rest_while_no_other_server_has_the_question() {
     for second in [Honest, Silent, Down, Crowded] {
         let took = by_streams(&[Crowded, second, Honest]).took;
         assert!(took < 2 * SECOND, "{second:?}: {took:?}");
+    }
+}
+
+/// Forty caches and four fallbacks, so that one question from every client takes those 5 s.
+fn with_scarce_witnesses(guards: Conduct, fallbacks: [Conduct; 4]) -> Net {
+    let mut net = Net::of(&[&[guards; 4][..], &fallbacks, &[Honest; 32]].concat());
+    (net.fallbacks, net.authorities) = ((4..8).collect(), Some(Frozen(99)));
+    net.witnesses = Witnesses { skip: 0, count: 2 };
+    net
+}
+
+#[test]
+fn a_line_at_scarce_witnesses_sends_no_poll_to_more_of_them() {
+    for time_to_top in [None, Some(2 * SECOND)] {
+        let mut net = with_scarce_witnesses(Frozen(99), [Lined(4 * SECOND); 4]);
+        net.time_to_top = time_to_top;
+        let run = net.warm(0);
+        assert_eq!(run.report.outcome, Outcome::Current);
+        let witnesses = run.seen_by.iter().filter(|it| **it >= 4);
+        assert_eq!(witnesses.count(), 2, "{time_to_top:?}");
+    }
+}
+
+#[test]
+fn one_denial_among_bad_guards_makes_no_client_wait_for_turns() {
+    for bad in [Busy, Corrupt, FalselyLined(SECOND)] {
+        for seed in 0..8 {
+            let mut net = with_scarce_witnesses(bad, [Frozen(99), Silent, Silent, Honest]);
+            net.conducts[0] = Frozen(99);
+            let run = net.warm(seed);
+            assert_eq!(run.report.outcome, Outcome::Current, "{bad:?}, {seed}");
+            assert!(run.took < 9 * SECOND, "{bad:?}, {seed}: {:?}", run.took);
+        }
+    }
+}
+
+#[test]
+fn a_try_that_began_before_the_deadline_still_asks_scarce_witnesses_by_the_top() {
+    let mut net = with_scarce_witnesses(Frozen(99), [Honest; 4]);
+    net.conducts[0] = FalselyLined(30 * SECOND);
+    (net.witnesses, net.time_to_top) = (Witnesses::NONE, Some(10 * SECOND));
+    let run = net.warm(0);
+    assert_eq!(run.report.outcome, Outcome::Current);
+    assert!(run.took < 10 * SECOND, "{:?}", run.took);
+}
+
+#[test]
+fn scarce_witnesses_are_not_spared_unless_the_list_is_denied_and_dead_ones_are_replaced() {
+    for (guards, others, most_s) in [
+        (Down, Silent, 5),
+        (Frozen(99), Down, 15),
+        (Frozen(99), Silent, 15),
+    ] {
+        for seed in 0..8 {
+            let run = with_scarce_witnesses(guards, [others, others, others, Honest]).warm(seed);
+            assert_eq!(run.report.outcome, Outcome::Current);
+            assert!(
+                run.took < most_s * SECOND,
+                "{guards:?}, {others:?}: {:?}",
+                run.took
+            );
+        }
+    }
+}
+
+#[test]
+fn polls_of_one_scarce_witness_each_get_past_two_fallbacks_that_lag_and_two_that_are_down() {
+    for seed in 0..24 {
+        let mut net = with_scarce_witnesses(Frozen(99), [Down, Down, Frozen(99), Frozen(99)]);
+        net.authorities = Some(Honest);
+        let has_list = (0..4).any(|skip| {
+            net.witnesses = Witnesses { skip, count: 1 };
+            net.warm(seed).report.outcome == Outcome::Current
+        });
+        assert!(has_list, "{seed}");
+    }
+}
+
+#[test]
+fn the_witnesses_of_a_large_network_are_asked_no_faster_than_they_answer_and_each_in_its_turn() {
+    let world = World::new([]);
+    let (schedule, top) = (world.test.network.schedule(), world.top_of(101));
+    // The seconds at which each of the eight is asked, by a client that tries each second.
+    let turns = |listed| {
+        let mut net = Net::of(&vec![Honest; listed]);
+        net.fallbacks = (0..4).collect();
+        let (caches, mut retries, mut turns) = (net.caches(true), Retries::default(), Vec::new());
+        for second in 0..600 {
+            let now = top + second * SECOND;
+            let attempt = retries.next_try(schedule, &caches, Some(Period(100)), now);
+            let Witnesses { skip, count } = attempt.witnesses;
+            assert!(count == 0 || skip == turns.len() % 8);
+            turns.extend(std::iter::repeat_n(second, count));
+            retries.handle_miss(schedule, attempt, Miss::Denied, now, true, 0.5);
+        }
+        turns[..9].to_vec()
+    };
+    assert_eq!(turns(20), [0, 0, 1, 1, 2, 2, 3, 3, 60]);
+    assert_eq!(turns(40), [0, 0, 5, 10, 15, 20, 25, 30, 60]);
+    assert_eq!(turns(200), [0, 25, 50, 75, 100, 125, 150, 175, 200]);
+    assert_eq!(turns(2000), [0, 60, 120, 180, 240, 300, 360, 420, 480]);
+}
+
+fn assert_nobody_is_called_wrong(run: &Run, what: impl std::fmt::Debug) {
+    let is_wrong = |it: &&Fault| matches!(it.offence, Offence::WrongRange);
+    let wrong = Vec::from_iter(run.report.faults.iter().filter(is_wrong));
+    assert!(wrong.is_empty(), "{what:?}: {wrong:?}");
+}
+
+#[test]
+fn a_stale_delta_that_came_whole_by_datagram_is_read_and_costs_no_guard_its_name() {
+    let run = Net::of(&[Frozen(99); 5]).download(Some(MIDDLING_BASE), 0);
+    assert_nobody_is_called_wrong(&run, ());
+    assert_eq!(run.report.held, Some(Period(99)));
+}
+
+#[test]
+fn a_witness_that_gets_the_late_list_while_it_sends_the_stale_one_is_not_blamed() {
+    for (downlink, seconds) in [20_000, 50_000]
+        .into_iter()
+        .flat_map(|it| (0..24).map(move |s| (it, s)))
+    {
+        let mut net = Net::without_guards(&[Frozen(99); 3]);
+        (net.fallbacks, net.listed, net.downlink) = ((0..3).collect(), Vec::new(), downlink);
+        net.change = Some((seconds * SECOND, 0, Honest));
+        for seed in 0..3 {
+            assert_nobody_is_called_wrong(&net.cold(seed), (downlink, seconds, seed));
+        }
     }
 }

@@ -19,7 +19,7 @@ use rand::rngs::SmallRng;
 
 use self::source::Role;
 pub(super) use self::source::{Source, SourceState};
-use crate::{Caches, Guards, Job, Server, Watches, Witnesses};
+use crate::{Caches, Guards, Job, Server, Watches, Witnesses, pace};
 
 /// How many servers may see a cold client while nothing fails.
 pub const MAX_SEEN_BY: usize = 12;
@@ -46,7 +46,12 @@ pub(super) struct Roster<'a> {
     unseen_guards: Vec<Endpoint>,
     hints: Vec<(Hint, SourceId)>,
     follows_hints: bool,
+    /// Those whose turn it is.
     witnesses: Witnesses,
+    /// Whether something has happened that calls for all of them.
+    wants_all_witnesses: bool,
+    /// Whether they can't answer a crowd that asks more than those, and the client's turns at them have begun.
+    takes_turns: bool,
     /// Whether it is one of a running client's polls, which began with only a few witnesses.
     is_poll: bool,
     /// How many guards' denials end the asking of guards.
@@ -69,6 +74,8 @@ impl<'a> Roster<'a> {
         unseen_guards.reverse();
         let caller = job.watches.and_then(Watches::caller);
         unseen_guards.sort_by_key(|guard| Some(guard) == caller.as_ref());
+        let is_poll = job.witnesses != Witnesses::ALL;
+        let was_denied = job.watches.is_some_and(Watches::was_denied);
         Self {
             guards,
             rng,
@@ -81,7 +88,11 @@ impl<'a> Roster<'a> {
                 .base
                 .is_none_or(|base| job.wanted.0.saturating_sub(base.0) > MAX_WARM_PERIODS),
             witnesses: job.witnesses,
-            is_poll: job.witnesses != Witnesses::ALL,
+            wants_all_witnesses: false,
+            takes_turns: is_poll
+                && (job.witnesses.count > 0 || was_denied)
+                && pace::scarce_witnesses(job.caches, job.time_to_top).is_some(),
+            is_poll,
             denials_needed: match job.witnesses {
                 Witnesses::ALL => Guards::ACTIVE,
                 _ if caller.is_some() => DENIALS_AFTER_A_CALL,
@@ -91,7 +102,7 @@ impl<'a> Roster<'a> {
                 } => GUARDS_BEFORE_WITNESSES,
                 _ => 1,
             },
-            was_denied: job.watches.is_some_and(Watches::was_denied),
+            was_denied,
             awaits_fallback: false,
             last_was_hint_or_retry: false,
             retries: 0,
@@ -99,11 +110,36 @@ impl<'a> Roster<'a> {
     }
 
     pub fn ask_all_witnesses(&mut self) {
-        (self.witnesses, self.denials_needed) = (Witnesses::ALL, Guards::ACTIVE);
+        (self.wants_all_witnesses, self.denials_needed) = (true, Guards::ACTIVE);
+    }
+
+    fn witnesses(&self) -> Witnesses {
+        match self.wants_all_witnesses {
+            true => self.most_witnesses(),
+            false => self.witnesses,
+        }
+    }
+
+    /// In an outage every client meets the same lines and silences. If that sent each to more witnesses, scarce ones
+    /// would answer nobody. But a client whose guards mostly fail, lie or are swamped needs them for more than a check.
+    fn most_witnesses(&self) -> Witnesses {
+        let has_room = |it: &Source| it.is_guard && it.denies() && !it.had_line;
+        // A guard is late whenever datagrams don't pass.
+        let is_bad = |it: &Source| {
+            it.is_guard && it.has_upset() && (it.had_line || it.state != SourceState::Late)
+        };
+        match self.takes_turns && self.count(has_room) > self.count(is_bad) {
+            // No later poll would know who failed, so this one must find out whether most have.
+            true => Witnesses {
+                count: (self.witnesses.count + self.failed_witnesses()).min(Witnesses::ALL.count),
+                ..self.witnesses
+            },
+            false => Witnesses::ALL,
+        }
     }
 
     pub fn asks_all_witnesses(&self) -> bool {
-        self.witnesses == Witnesses::ALL
+        self.witnesses() == Witnesses::ALL
     }
 
     /// Whether a running client has heard that the list is late. All others then poll for it too.
@@ -113,7 +149,7 @@ impl<'a> Roster<'a> {
 
     /// How many sources of the client's own choice lack the wanted list.
     pub fn denials(&self) -> usize {
-        self.count(|it| it.is_absent() || it.is_polled_again && it.state != SourceState::Offered)
+        self.count(Source::denies)
     }
 
     /// Whether independent sources agree that `held` is the newest. A server that the user has named is taken at its word.

@@ -8,9 +8,8 @@ use lanternway_net::Endpoint;
 
 use super::{AUTHORITY_WITNESSES, DENIALS_AFTER_A_CALL, Roster, Source, SourceId, SourceState};
 use crate::Witnesses;
+use crate::caches::FALLBACKS_ENOUGH;
 
-/// A network with this many fallbacks has witnesses enough, and an outage spares its authorities.
-const FALLBACKS_ENOUGH: usize = 3;
 /// A list is published while three authorities lie or are cut off, so a fourth must deny it.
 const AUTHORITY_DENIALS: usize = 4;
 /// From this many witnesses on, every second request goes to a busy server that was asked before.
@@ -23,7 +22,7 @@ impl Roster<'_> {
     /// The next source to ask for the update, unless enough have said that there is none.
     pub fn next(&mut self, now: Duration) -> Option<SourceId> {
         // Only denials let witnesses wait for their turns. No later poll would know who failed in this one.
-        let is_upset = match self.witnesses.count {
+        let is_upset = match self.witnesses().count {
             0 => |it: &Source| it.is_witness() && !it.is_guard && it.has_failed(),
             _ => Source::has_upset,
         };
@@ -32,7 +31,7 @@ impl Roster<'_> {
         }
         let id = match self.has_unasked_guard() {
             true => self.next_guard()?,
-            false if self.witnesses.count == 0 && self.denials() > 0 => return None,
+            false if self.witnesses().count == 0 && self.denials() > 0 => return None,
             false => self.next_other()?,
         };
         Some(self.mark_asked(id, now))
@@ -65,7 +64,7 @@ impl Roster<'_> {
             let most = Witnesses::ALL.count;
             let has_more = self.asked(Source::is_witness) < most
                 || self.asked(Source::is_fallback) < most.min(self.caches.fallbacks.len());
-            has_more.then(|| self.next_witness(Witnesses::ALL, true))?
+            has_more.then(|| self.next_witness(self.most_witnesses(), true))?
         })?;
         Some(self.mark_asked(id, now))
     }
@@ -151,7 +150,7 @@ impl Roster<'_> {
             }
         }
         (self
-            .next_witness(self.witnesses, false)
+            .next_witness(self.witnesses(), false)
             .or_else(|| self.next_hinted()))
         .or_else(|| self.next_retry())
     }
@@ -218,7 +217,7 @@ impl Roster<'_> {
         // Once a witness has said that there is no list, busy servers aren't worth waiting for.
         let is_witnessed = self.asked(|it| it.is_witness() && it.is_absent()) > 0;
         let most = match is_witnessed {
-            true if self.witnesses == Witnesses::ALL => RETRIES_IN_AN_OUTAGE,
+            true if self.asks_all_witnesses() => RETRIES_IN_AN_OUTAGE,
             true => 0,
             false => MAX_RETRIES,
         };

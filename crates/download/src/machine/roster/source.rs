@@ -77,6 +77,11 @@ impl Source {
         matches!(self.state, SourceState::Absent(_))
     }
 
+    /// Whether its last word is that it lacks the list.
+    pub fn denies(&self) -> bool {
+        self.is_absent() || self.is_polled_again && self.state != SourceState::Offered
+    }
+
     /// Whether it has said what it has, and not been found out since.
     pub fn has_answered(&self) -> bool {
         self.is_absent() || self.state == SourceState::Offered
