@@ -90,7 +90,7 @@ This is the one thing found that is worse at size. The runs have maps and `--shr
 | Requests counted as `wrong`, though no server lies | 0 | 2,456 |
 
 While the fallbacks keep up, each waiting client puts eight questions to them, which take them a millisecond in all. For 3 million that is 3,000 s of work in about 30 s, and the 40 fallbacks have 1,200 s.
-So they can't keep up, and their silence sends clients to the authorities. Clients would have to ask witnesses at most a third as often, or fewer of them ask at all. Nothing was tried, and the `wrong` requests were not traced.
+So they can't keep up, and their silence sends clients to the authorities. Clients would have to ask witnesses at most a third as often, or fewer of them ask at all. [They now ask less often](witnesses-take-turns.md), and [the `wrong` requests had two causes](../bugs/honest-servers-were-called-wrong.md).
 
 ## 2,000 real caches
 
