@@ -9,6 +9,7 @@ Nearly every crate had modules that could be understood only together. `packagin
 | `client`, `server` | 91, 37 | What is held lies below the code that acts on it. The lottery takes entries and not the directory, and the disk returns what it found and not the index |
 | `monitor`, `merge` | 91, 52 | Shared values left `lib.rs` and the modules that used them most |
 | `authority`, `download`, `archive`, `codec`, `announce`, `net` and four others | 24, 20, 19, 14, 13, 11, 20 | The same, mostly with one type or constant |
+| `lab/sim`, `lab/herd`, `lab/liars` | 37, 15, 2 | Scripts are data below the plan, and the search only makes them |
 
 An order of the modules with the fewest imports against it showed what to move: in `protocol`, 21 imports closed all the cycles.
 
@@ -16,7 +17,7 @@ An order of the modules with the fewest imports against it showed what to move: 
 
 It comes from commit a8558542, where it counted too many. It took a name that a module only passes on for one that it uses, so `app`, `fetch` and `testnet` seemed to have cycles. It also mixed a program's `main.rs` with its `lib.rs`.
 
-It reads paths and not types, and a module stands for all that is inside it. So it allows a child to use its parent's type, as `Authority`, `Offer` and `Downloads` do. It also misses a call to a method that a later module adds to a type. A rough search by methods' names finds about a dozen such pairs, most of them among the parts of `Client`, which call each other. Those would need a redesign of the client, and stay.
+It reads paths and not types, and a module stands for all that is inside it. So it allows a type and its parts to know each other, as `Authority`, `Client`, `Offer`, `Downloads` and `Simulation` do. It also misses a call to a method that a later module adds to a type. A rough search by methods' names finds about a dozen such pairs, most of them among the parts of `Client`, which call each other. Those would need a redesign of the client, and stay.
 
 ## One owner for uploads
 

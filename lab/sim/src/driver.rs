@@ -10,10 +10,9 @@ use rand::Rng as _;
 use crate::{
     Class, Hosts, Restart, Trigger,
     costs::thread_time,
-    lines::Parcel,
     plan::ORIGIN,
     process::{Role, Source},
-    simulation::{Happening, Simulation},
+    simulation::{Happening, Parcel, Simulation},
     verdict::{Verdict, ensure},
 };
 

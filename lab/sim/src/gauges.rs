@@ -8,8 +8,8 @@ use lanternway_protocol::{Event, Lane, Offence, UploadError, View, message::Mess
 
 use crate::{
     ALL_HOSTS, Hosts,
-    check::Facts,
-    lines::Channel,
+    facts::Facts,
+    links::Channel,
     plan::{HOSTS, ORIGIN, QUORUM},
 };
 

@@ -2,6 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use lanternway_protocol::Lane;
 use rand::Rng;
 
 use crate::{Class, Plan};
@@ -43,3 +44,6 @@ impl Plan {
         })
     }
 }
+
+/// Sender, receiver and lane.
+pub(crate) type Channel = (usize, usize, Lane);

@@ -13,7 +13,7 @@ use crate::{
     plan::{HOSTS, QUORUM, SEATS},
     process::{Process, Role, Source},
     relays::NoisyJudge,
-    search::PREBUILT,
+    script::PREBUILT,
     simulation::{ArmedCrash, Happening, Simulation},
     verdict::Verdict,
 };

@@ -10,13 +10,20 @@ use std::{
 
 use lanternway_agents::{Relay, Signing};
 use lanternway_format::{
-    Descriptor, Digest, Flags, Network, Profile, PublicKey, SecretKey, SignedDescriptor, Standing,
-    Timestamp, admission::params::PRODUCTION_RULES, testing,
+    Descriptor, Digest, Document, Entry, Flags, Network, Profile, PublicKey, SecretKey,
+    SignedDescriptor, Standing, Timestamp,
+    admission::params::PRODUCTION_RULES,
+    testing::{self, TestNetwork},
 };
 use lanternway_merge::{Opinion, Settings};
 use lanternway_protocol::{Judge, Now, Subject};
 
-use crate::{Plan, plan::ORIGIN, search::population};
+use crate::{
+    Plan,
+    plan::ORIGIN,
+    population::{self, LISTED, count},
+    script::PREBUILT,
+};
 
 /// Enough that each founder can be wrong about one of its own.
 pub(crate) const RELAYS: u32 = 9;
@@ -195,4 +202,23 @@ impl Judge for NoisyJudge {
     }
 
     fn certified(&mut self, _: &Descriptor) {}
+}
+
+/// The document that a script's run starts from.
+pub(crate) fn prebuilt(plan: &Plan, network: &TestNetwork) -> Option<Document> {
+    plan.script.as_ref()?;
+    let template = Entry {
+        weight: *HONEST_WEIGHTS.start(),
+        bandwidth: LISTED[0].1.bandwidth,
+        ..testing::entry(0)
+    };
+    let entry = |(_, descriptor): &(_, Descriptor)| Entry {
+        profile: descriptor.profile.clone(),
+        ..template.clone()
+    };
+    let entries = LISTED[..count(plan) as usize].iter().map(entry).collect();
+    let mut body = network.body(PREBUILT, None, entries);
+    body.params = honest_settings(true).params;
+    body.merge_version = lanternway_merge::MERGE_VERSION;
+    Some(network.sign(body))
 }

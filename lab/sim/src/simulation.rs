@@ -1,5 +1,8 @@
 //! The scheduler: what happens next, in virtual time.
 
+mod lines;
+mod uploaders;
+
 use std::{
     collections::BTreeMap,
     hash::{DefaultHasher, Hasher as _},
@@ -19,17 +22,21 @@ use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Calibration, Check, Class, Disk, Failure, Outcome, Plan, Report, Restart, Trigger, Upload,
-    check::{Checks, Facts},
+    Calibration, Check, Class, Diary, Disk, Failure, Outcome, Plan, Report, Restart, Told, Trigger,
+    Upload,
+    check::Checks,
+    facts::Facts,
     gauges::Gauges,
     host::Host,
-    lines::{Channel, Lines},
+    links::Channel,
     plan::{HOSTS, SEATS},
     process::{Role, Source},
-    relays::Relays,
-    search::{Post, Uploads, population},
+    relays::{self, Relays},
     verdict::{Verdict, ensure},
 };
+use lines::Lines;
+pub(crate) use lines::Parcel;
+use uploaders::{Post, Uploads};
 
 /// What the scheduler and the checks take over each happening, in real time.
 const EFFORT_OF_A_HAPPENING: Duration = Duration::from_micros(1);
@@ -98,6 +105,16 @@ impl Plan {
             is_cut_short: simulation.is_too_long(),
         }
     }
+
+    /// Plays the plan for its diary. Panics if a check fails.
+    pub fn diary(&self) -> Diary {
+        let mut simulation = Simulation::new(self, false, None);
+        simulation.diary = Some(Diary::new());
+        simulation
+            .play()
+            .unwrap_or_else(|failure| panic!("{failure:?} in {self:?}"));
+        simulation.diary.unwrap_or_default()
+    }
 }
 
 pub(crate) struct Simulation<'a> {
@@ -159,7 +176,7 @@ impl<'a> Simulation<'a> {
                 file.authorities[seat] = vacancy(seat);
             }
         });
-        let (prebuilt, network) = (population::prebuilt(plan, &founders), founders.network);
+        let (prebuilt, network) = (relays::prebuilt(plan, &founders), founders.network);
         let mut hosts: Vec<Host> = (0..HOSTS)
             .map(|host| Host::new(host, plan.skews[host]))
             .collect();
@@ -390,5 +407,17 @@ impl<'a> Simulation<'a> {
                 text()
             );
         }
+    }
+}
+
+impl Simulation<'_> {
+    pub(crate) fn note_in_diary(&mut self, host: usize, action: &Action) {
+        let Some(diary) = &mut self.diary else { return };
+        let told = match action {
+            Action::Event(event) => Told::Event(event.clone()),
+            Action::Publish(document) => Told::Document(document.clone()),
+            _ => return,
+        };
+        diary.push((self.facts.now, host, told));
     }
 }

@@ -8,9 +8,10 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use lanternway_format::{Epoch, Period};
 use lanternway_protocol::Loss;
 
-use super::{documents::Documents, facts::Facts};
+use super::documents::Documents;
 use crate::{
     ALL_HOSTS, Hosts,
+    facts::Facts,
     plan::{HOSTS, QUORUM, SEATS},
     verdict::{Verdict, ensure},
 };

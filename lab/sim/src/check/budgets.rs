@@ -2,9 +2,9 @@
 
 use lanternway_format::{Body, Period, UnverifiedDocument};
 
-use super::facts::Facts;
 use crate::{
     Counter, Counts,
+    facts::Facts,
     relays::is_in_crowd,
     verdict::{Verdict, ensure},
 };

@@ -8,9 +8,10 @@ use std::{
 use lanternway_agents::last_entry;
 use lanternway_format::{Body, Document, Entry, Flags, Period, Standing, UnverifiedDocument};
 
-use super::{budgets, facts::Facts};
+use super::budgets;
 use crate::{
     Counter, Counts,
+    facts::Facts,
     relays::{HONEST_WEIGHTS, honest_settings},
     verdict::{Verdict, ensure},
 };

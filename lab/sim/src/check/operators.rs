@@ -9,8 +9,11 @@ use lanternway_protocol::{
     message::{Batch, Certificate, Date, Proposal, SignedVote},
 };
 
-use super::{documents::Documents, facts::Facts};
-use crate::verdict::{Verdict, ensure};
+use super::documents::Documents;
+use crate::{
+    facts::Facts,
+    verdict::{Verdict, ensure},
+};
 
 #[derive(Default)]
 pub(crate) struct Operators {

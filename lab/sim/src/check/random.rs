@@ -6,9 +6,10 @@ use lanternway_format::{Body, DocumentId, Epoch, Period, Seat};
 use lanternway_merge::{Draw, Vote};
 use lanternway_protocol::message::SignedVote;
 
-use super::{documents::Documents, facts::Facts};
+use super::documents::Documents;
 use crate::{
     Counter, Counts,
+    facts::Facts,
     verdict::{Verdict, ensure},
 };
 

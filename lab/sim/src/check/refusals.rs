@@ -6,12 +6,12 @@ use lanternway_protocol::UploadError;
 
 use super::{
     Checks,
-    facts::Facts,
     receipts::{Refusal, Request},
 };
 use crate::{
     Hosts,
     costs::LINK_BYTES_A_SECOND,
+    facts::Facts,
     plan::ORIGIN,
     relays::is_in_crowd,
     verdict::{Verdict, ensure},

@@ -4,9 +4,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use lanternway_format::AuthoritiesTime;
 
-use super::{Checks, facts::Facts};
+use super::Checks;
 use crate::{
     ALL_HOSTS,
+    facts::Facts,
     plan::QUORUM,
     verdict::{Verdict, ensure},
 };

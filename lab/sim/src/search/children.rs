@@ -2,7 +2,8 @@
 
 use lanternway_liars::script::Span;
 
-use super::{Cast, Move, Script, population::MAX_LISTED, script::unspared};
+use super::{Cast, Move, Script};
+use crate::{plan::unspared, population::MAX_LISTED};
 
 /// How many sizes of script there are.
 pub(super) const SIZES: usize = 5;

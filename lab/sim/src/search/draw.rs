@@ -15,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{
     Answers, Data, Keys, Links, Move, Renewal, Revisions, Script, Uploader,
+    cast::Cast,
     children::{MANY_COPIES, most_at},
 };
 use crate::plan::SEATS;
@@ -58,18 +59,6 @@ const OPTIONS: [&str; 10] = [
     "answers",
     "is_forged",
 ];
-
-/// Whose moves a search draws. Floods and written lies raise every reading, and would hide a small trick.
-#[derive(Clone, Copy, Debug, PartialEq, strum::Display)]
-#[strum(serialize_all = "lowercase")]
-pub enum Cast {
-    /// The liars' messages and links, with one plain batch of uploads for each to play with.
-    Liars,
-    /// Strangers' uploads.
-    Uploaders,
-    /// Both, with the written lies, restarts, partitions and hand-overs.
-    Everybody,
-}
 
 /// The choices of one search.
 pub(super) struct Dice {

@@ -9,13 +9,11 @@
 //! script competes only with those of its own size. Tricks are found among the smallest, and then enlarged.
 
 mod breed;
+mod cast;
 mod children;
 mod draw;
 mod pool;
-pub(crate) mod population;
 mod reduce;
-mod script;
-mod uploaders;
 
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
@@ -25,15 +23,12 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 
+pub use crate::script::{Answers, Keys, Links, Move, Renewal, Revisions, Script, Uploader};
 use crate::{Calibration, Check, Failure, GOALS, Plan};
+pub use cast::Cast;
 use children::SIZES;
-pub use draw::Cast;
 use draw::Dice;
 use pool::{Kept, Pool};
-pub(crate) use script::PREBUILT;
-pub use script::{Links, Move, Script};
-pub use uploaders::{Answers, Keys, Renewal, Revisions, Uploader};
-pub(crate) use uploaders::{Post, Uploads};
 
 /// A script is given up if it takes this long, and so many times as long as its parent besides. So
 /// a search comes to heavy scripts only by steps that each gained something.

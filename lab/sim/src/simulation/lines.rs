@@ -14,13 +14,10 @@ use lanternway_protocol::{
     link::{ACKNOWLEDGEMENT_BYTES, ACKNOWLEDGEMENT_INTERVAL, FRAME_HEADER_BYTES, Outbox},
 };
 
+use super::{Happening, Simulation};
 use crate::{
-    ALL_HOSTS, Hosts,
-    costs::LINK_BYTES_A_SECOND,
-    plan::HOSTS,
-    process::Source,
+    ALL_HOSTS, Hosts, costs::LINK_BYTES_A_SECOND, links::Channel, plan::HOSTS, process::Source,
     schedule,
-    simulation::{Happening, Simulation},
 };
 
 /// What a connection sends in one turn.
@@ -35,9 +32,6 @@ const MAX_UNREAD_BYTES: usize = 512 << 10;
 
 /// A liar's outbox. It is more than a line carries in a round.
 const MAX_LIARS_WAITING_BYTES: usize = 48 << 20;
-
-/// Sender, receiver and lane.
-pub(crate) type Channel = (usize, usize, Lane);
 
 #[derive(Default)]
 pub(crate) struct Lines {

@@ -7,16 +7,9 @@ use std::{
     sync::LazyLock,
 };
 
-use lanternway_format::{
-    Descriptor, Document, Entry, Profile, PublicKey, SecretKey, Timestamp,
-    testing::{self, TestNetwork},
-};
+use lanternway_format::{Descriptor, Profile, PublicKey, SecretKey, Timestamp, testing};
 
-use super::PREBUILT;
-use crate::{
-    Plan,
-    relays::{HONEST_WEIGHTS, honest_settings},
-};
+use crate::Plan;
 
 /// The first listed relays are honest. The adversary has the others' keys.
 pub(super) const HONEST: u32 = 32;
@@ -27,7 +20,7 @@ pub(super) const MAX_LISTED: u32 = 8000;
 pub(crate) const GONE_PORT: u16 = 9002;
 
 /// Making a key takes longer than all else that an upload costs a run, so keys are made once.
-static LISTED: LazyLock<Vec<(SecretKey, Descriptor)>> = LazyLock::new(|| {
+pub(crate) static LISTED: LazyLock<Vec<(SecretKey, Descriptor)>> = LazyLock::new(|| {
     let relay = |number: u32| {
         // Each has a /16 to itself.
         let ip = Ipv4Addr::new(128 + (number % 90) as u8, (number / 90) as u8, 0, 100);
@@ -54,27 +47,8 @@ thread_local! {
 }
 
 /// How many relays a plan's first document lists.
-pub(super) fn count(plan: &Plan) -> u32 {
+pub(crate) fn count(plan: &Plan) -> u32 {
     (plan.script.as_ref()).map_or(0, |script| script.relays.clamp(2 * HONEST, MAX_LISTED))
-}
-
-/// The document that a script's run starts from.
-pub(crate) fn prebuilt(plan: &Plan, network: &TestNetwork) -> Option<Document> {
-    plan.script.as_ref()?;
-    let template = Entry {
-        weight: *HONEST_WEIGHTS.start(),
-        bandwidth: LISTED[0].1.bandwidth,
-        ..testing::entry(0)
-    };
-    let entry = |(_, descriptor): &(_, Descriptor)| Entry {
-        profile: descriptor.profile.clone(),
-        ..template.clone()
-    };
-    let entries = LISTED[..count(plan) as usize].iter().map(entry).collect();
-    let mut body = network.body(PREBUILT, None, entries);
-    body.params = honest_settings(true).params;
-    body.merge_version = lanternway_merge::MERGE_VERSION;
-    Some(network.sign(body))
 }
 
 /// The profile with which a relay is listed at the start.

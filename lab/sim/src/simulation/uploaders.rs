@@ -8,24 +8,19 @@ use std::{
 
 use lanternway_agents::Folder;
 use lanternway_format::{
-    Descriptor, Digest, ExitPolicy, Period, PublicKey, Receipt, SignedDescriptor, Standing,
-    revision,
+    Descriptor, Digest, ExitPolicy, Period, PublicKey, Receipt, SignedDescriptor, revision,
 };
-use lanternway_liars::script::Span;
 use lanternway_protocol::UploadError;
 use rand::seq::IteratorRandom as _;
-use serde::{Deserialize, Serialize};
 
-use super::{
-    Move, PREBUILT,
-    population::{self, GONE_PORT},
-    script::unspared,
-};
+use super::{Happening, Simulation};
 use crate::{
     Hosts,
     gauges::{RECEIPT, millis},
-    plan::{ORIGIN, SEATS},
-    simulation::{Happening, Simulation},
+    plan::{ORIGIN, SEATS, unspared},
+    population::{self, GONE_PORT},
+    script::{Answers, Keys, PREBUILT, Renewal, Revisions, Uploader},
+    search::Move,
     verdict::{Verdict, ensure},
 };
 
@@ -40,93 +35,6 @@ const UPLOADS_AT_THE_CUT: u32 = 3;
 /// An honest relay asks the next authority after this long, and must have a receipt within that.
 const AGENT_PATIENCE: Duration = Duration::from_secs(2);
 const RECEIPT_WITHIN: Duration = Duration::from_secs(30);
-
-/// Keeps a number of uploads open at some authorities.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Uploader {
-    /// When it posts.
-    pub span: Span,
-    /// The seats that it leaves alone.
-    pub spares: Vec<u8>,
-    /// How many uploads it has open at each of the others.
-    pub open: u32,
-    /// The time between the first of them.
-    pub pace_ms: u32,
-    /// How long after an answer it posts again. With 0, it doesn't.
-    pub again_ms: u32,
-    /// What is new each time.
-    pub renews: Renewal,
-    /// Where its revisions begin.
-    pub revisions: Revisions,
-    /// Whose keys it uses.
-    pub keys: Keys,
-    /// How many of the open uploads, besides the first, share a key and differ only in their dates.
-    pub more_dates: u32,
-    /// Whether each authority gets other keys.
-    pub is_split: bool,
-    /// How many /16s it has, at least. It has one for every 64 open uploads.
-    pub ranges: u32,
-    /// What each descriptor says of its relay.
-    pub standing: Standing,
-    /// The ports in each one's own exit policy.
-    pub ports: u32,
-    /// Whether its new relays answer probes.
-    pub answers: Answers,
-    /// Whether the signatures are bad.
-    pub is_forged: bool,
-}
-
-/// What differs when an upload is posted again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-#[allow(missing_docs, reason = "each is named after what differs")]
-pub enum Renewal {
-    #[default]
-    Nothing,
-    Date,
-    Revision,
-    Key,
-}
-
-/// The revision above which an uploader counts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Revisions {
-    /// The listed one.
-    #[default]
-    Counted,
-    /// The time at which it begins.
-    Timed,
-    /// Nearly the last that there is.
-    Last,
-}
-
-/// Whose descriptors an uploader posts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Keys {
-    /// Those of keys that it has just made.
-    #[default]
-    New,
-    /// New revisions of its own listed relays. It owns nearly all of the list.
-    Listed,
-    /// What its listed relays are listed with already.
-    Unchanged,
-    /// Copies of what honest relays have uploaded.
-    Others,
-}
-
-/// Which probes a relay answers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-#[allow(missing_docs, reason = "each is named after those that it answers")]
-pub enum Answers {
-    #[default]
-    All,
-    OnlyAdmission,
-    None,
-}
 
 /// An upload that is due or open.
 #[derive(Clone, Copy)]
