@@ -84,9 +84,9 @@ class Run:
             for kind, number in (item for role in host["roles"] if role != "watchers" for item in role.items()):
                 node = self.nodes[f"{kind}{number + 1}"] = Node(f"{kind}{number + 1}", math.inf, sampled, [])
                 if kind == "cache":
-                    config = tomllib.loads((prepared / node.name / "cache.toml").read_text())
+                    config = tomllib.loads((prepared / node.name / "config.toml").read_text())
                     node.uplink_kb_s = config["capacity"]
-                    self.by_address[f"{host['address']}:{config['listen'].rpartition(':')[2]}"] = node
+                    self.by_address[config["address"]] = node
         # As in a simulation, an authority has a mean cache's link.
         for name in self.facts["authorities"]:
             self.nodes[name].uplink_kb_s = statistics.mean(it.uplink_kb_s for it in self.by_address.values())
@@ -127,7 +127,7 @@ def print_servers(run: Run, period: int, cut: float) -> None:
     for phase, event, kind in [
         ("Cut to vote sent", "vote", "authority"),
         ("  to decided", "decided", "authority"),
-        ("  to served by an authority", "served", "authority"),
+        ("  to six signatures in hand", "published", "authority"),
         ("  to served by a cache", "served", "cache"),
     ]:
         times = run.first_times(event, period, kind)

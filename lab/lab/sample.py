@@ -51,7 +51,7 @@ def processor_ms(folder: Path) -> float:
 
 def ask_cache(config: Path, name: str, into: dict[str, float]) -> None:
     """Caches can share a host's link, so each says what it has sent."""
-    port = str(tomllib.loads(config.read_text())["listen"]).rpartition(":")[2].strip("']")
+    port = str(tomllib.loads(config.read_text())["listen"]).rpartition(":")[2]
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     while True:
         with contextlib.suppress(OSError), direct.open(f"http://127.0.0.1:{port}/metrics", timeout=1) as reply:
@@ -77,7 +77,7 @@ def main() -> None:
             running, looked = roles(), now
             for name in running.keys() - known.keys():
                 if name.startswith("cache"):
-                    config = options.dir / name / "cache.toml"
+                    config = options.dir / name / "config.toml"
                     threading.Thread(target=ask_cache, args=(config, name, counters), daemon=True).start()
             known |= running
         for name, folder in known.items():
