@@ -35,7 +35,7 @@ def quantile(counts: Counter[float], share: float) -> float:
 
 @dataclass
 class Use:
-    """Shares of a span of time. They overlap, and `waiting` is what the largest leaves at each tick."""
+    """Shares of a span of time. They overlap, and `waiting` is what the largest of the three leaves."""
 
     computing: float
     sending: float
@@ -58,7 +58,7 @@ class Node:
         first, last = (bisect.bisect(self.samples, it, key=lambda it: it["time_ms"]) for it in (start, end))
         ticks = list(pairwise(self.samples[max(first - 1, 0) : last + 1]))
         sent = f"{self.name}.sent" if self.name.startswith("cache") else "sent"
-        sums, span = [0.0] * 5, 0.0
+        sums, span = [0.0] * 4, 0.0
         for before, after in ticks:
             grown = defaultdict(float, {key: max(after[key] - before[key], 0) for key in before.keys() & after})
             length, working = grown["time_ms"], grown["busy"] + grown["stolen"]
@@ -66,11 +66,12 @@ class Node:
                 grown[f"{self.name}.cpu_ms"] / length,
                 grown[sent] / length / self.uplink_kb_s,
                 grown["disk_ms"] / length,
+                working / max(working + grown["idle"], 1),
             ]
-            shares += [max(1 - max(shares), 0), working / max(working + grown["idle"], 1)]
             weight = max(min(after["time_ms"], end) - max(before["time_ms"], start), 0)
             sums, span = [it + weight * share for it, share in zip(sums, shares, strict=True)], span + weight
-        return Use(*(it / (span or math.nan) for it in sums))
+        computing, sending, disk, machine = (it / (span or math.nan) for it in sums)
+        return Use(computing, sending, disk, max(1 - max(computing, sending, disk), 0), machine)
 
 
 class Run:
@@ -189,7 +190,9 @@ def print_clients(run: Run, period: int, top: float) -> None:
         classes = [event["record"][name] for event in run.events["wave", period]]
         if not (waits := merged(it["waits"] for it in classes)):
             continue
-        row(f"A {name} client's wait", waits)
+        row(f"Clients' waits, {name}", waits)
+        if quantile(waits, 0.99) == 0:
+            continue
         row("  from the top until it finished", finished := merged(it["finished_at"] for it in classes))
         most = top + 1000 * min(quantile(finished, 0.9), run.facts["period_ms"] / 1000)
         for kind in ("cache", "authority", "clients"):
