@@ -35,13 +35,17 @@ def quantile(counts: Counter[float], share: float) -> float:
 
 @dataclass
 class Use:
-    """Shares of a span of time. They overlap, and `waiting` is what the largest of the three leaves."""
+    """Shares of a span of time. The first three overlap, and `waiting` is what the largest of them leaves.
+
+    `machine` is the share of all the host's cores, including what a hypervisor has `stolen` from them.
+    """
 
     computing: float
     sending: float
     disk: float
     waiting: float
     machine: float
+    stolen: float
 
 
 @dataclass
@@ -58,7 +62,7 @@ class Node:
         first, last = (bisect.bisect(self.samples, it, key=lambda it: it["time_ms"]) for it in (start, end))
         ticks = list(pairwise(self.samples[max(first - 1, 0) : last + 1]))
         sent = f"{self.name}.sent" if self.name.startswith("cache") else "sent"
-        sums, span = [0.0] * 4, 0.0
+        sums, span = [0.0] * 5, 0.0
         for before, after in ticks:
             grown = defaultdict(float, {key: max(after[key] - before[key], 0) for key in before.keys() & after})
             length, working = grown["time_ms"], grown["busy"] + grown["stolen"]
@@ -67,11 +71,12 @@ class Node:
                 grown[sent] / length / self.uplink_kb_s,
                 grown["disk_ms"] / length,
                 working / max(working + grown["idle"], 1),
+                grown["stolen"] / max(working + grown["idle"], 1),
             ]
             weight = max(min(after["time_ms"], end) - max(before["time_ms"], start), 0)
             sums, span = [it + weight * share for it, share in zip(sums, shares, strict=True)], span + weight
-        computing, sending, disk, machine = (it / (span or math.nan) for it in sums)
-        return Use(computing, sending, disk, max(1 - max(computing, sending, disk), 0), machine)
+        computing, sending, disk, machine, stolen = (it / (span or math.nan) for it in sums)
+        return Use(computing, sending, disk, max(1 - max(computing, sending, disk), 0), machine, stolen)
 
 
 class Run:

@@ -19,9 +19,6 @@ PROC = Path("/proc")
 def machine(interface: str) -> dict[str, float]:
     user, nice, system, idle, disk, irq, soft, stolen = map(int, (PROC / "stat").read_text().split()[1:9])
     traffic = Path("/sys/class/net", interface, "statistics")
-    names, counts = (
-        line.split() for line in (PROC / "net/snmp").read_text().splitlines() if line[:4] == "Udp:"
-    )
     disks = [int(file.read_text().split()[9]) for file in Path("/sys/block").glob("*/stat")]
     return {
         "busy": user + nice + system + irq + soft,
@@ -29,8 +26,6 @@ def machine(interface: str) -> dict[str, float]:
         "idle": idle + disk,
         "disk_ms": max(disks, default=0),
         "sent": int((traffic / "tx_bytes").read_text()),
-        "packets": sum(int((traffic / f"{way}_packets").read_text()) for way in ("tx", "rx")),
-        "overflows": int(counts[names.index("RcvbufErrors")]),
     }
 
 
