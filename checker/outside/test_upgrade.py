@@ -1,7 +1,7 @@
 """Networks that earlier releases made go on under this one.
 
 `LANTERNWAY_PREVIOUS` names the binary of release 0.5.1, which is commit f84debaa. The older releases aren't
-run: `record_release.py` has packed a network of each, which is resumed with clocks set back to its end.
+run: `record_release.py` has packed a network of every one, which is resumed with clocks set back to its end.
 """
 
 import base64
@@ -74,7 +74,9 @@ def set_clocks(patch: pytest.MonkeyPatch, time_ms: int) -> None:
         patch.setenv(name, value)
 
 
-@pytest.mark.parametrize(("earlier", "merge"), [("0.1", 3), ("0.2", 3), ("0.3", 3), ("0.4", 4), ("0.5", 5)])
+@pytest.mark.parametrize(
+    ("earlier", "merge"), [("0.1", 3), ("0.2", 3), ("0.3", 3), ("0.4", 4), ("0.5", 5), ("0.5.1", 6)]
+)
 def test_all_nine_are_lost_on_a_copy_of_an_older_releases_data_and_nothing_else_is(
     bare: Testnet, monkeypatch: pytest.MonkeyPatch, earlier: str, merge: int
 ) -> None:
