@@ -10,8 +10,6 @@ mod finish;
 mod ration;
 mod seats;
 
-use std::time::Duration;
-
 use self::finish::MARGIN_S;
 use super::lane::Lane;
 use super::links::GRACE;
@@ -102,18 +100,13 @@ impl<'a> Table<'a> {
     fn new(offer: &'a Offer, session: &'a Session<'a>) -> Self {
         let (permitted, is_link_full) = (offer.permitted(session), offer.is_link_full(session));
         let may_pause = is_link_full || offer.may_starve(session);
-        // A source that hasn't told its line is taken to have a usual one.
-        let told = offer.lanes.iter().filter(|it| it.has_told);
-        let usual_wait = told.clone().map(|it| it.wait).sum::<Duration>();
-        let usual_wait = (usual_wait / told.count().max(1) as u32).min(SLOW / 3);
         let hand = |lane: &'a Lane| {
-            let start = lane.start(session) + usual_wait * u32::from(!lane.has_told);
             // An offer that yields still has its new sources tried, and keeps its places in lines.
             let is_barred = offer.yields && (!lane.vouches || lane.measured(session).is_some());
             Hand {
                 lane,
                 blocks: lane.blocks * u64::from(!(is_barred && lane.has_begun())),
-                start: start.as_secs_f64(),
+                start: lane.start(session).as_secs_f64(),
                 measured: lane.measured(session),
                 begun_bytes: offer.begun_bytes(lane),
                 is_open: !is_barred && !lane.is_resting(session) && permitted(lane),

@@ -77,25 +77,17 @@ impl Table<'_> {
     }
 
     /// Each stream begins with a window, so there are only as many as the link has been seen to carry in a moment.
-    /// A long path holds a few more, and neither a request that waits in a line nor a trickle takes any room.
+    /// A long path holds a few more, and a request that waits in a line takes no room.
     fn streams(&self) -> Option<usize> {
         let (offer, session) = (self.offer, self.session);
         let windows = offer.room.inflow.bytes_in(8 * GRACE) / FIRST_WINDOW_BYTES;
         let length = (session.round_trip()).div_duration_f64(session.job.policy.patience) as usize;
         let is_lined = !self.is_link_full && offer.lanes.iter().any(|it| it.wait > GRACE);
-        // Streams that starve each other behind a policer are as slow, but have begun with a burst.
-        let inflow = &offer.room.inflow;
-        let is_trickle =
-            offer.is_measured(session) && !inflow.is_link_like() && !inflow.has_burst();
         // Slow sources get twice as many seats as have been seen to add up.
         let alone = (offer.alone(session)).filter(|_| offer.has_slow_sources(session));
-        let added = alone.map_or(0.0, |one| 2.0 * inflow.true_bytes_per_s() / one);
-        (self.by_streams && !is_lined && !is_trickle).then_some(
-            FIRST_STREAMS
-                .max(windows as usize)
-                .max(added as usize)
-                .saturating_add(length),
-        )
+        let added = alone.map_or(0.0, |one| 2.0 * offer.room.inflow.true_bytes_per_s() / one);
+        let seats = FIRST_STREAMS.max(windows as usize).max(added as usize);
+        (self.by_streams && !is_lined).then_some(seats.saturating_add(length))
     }
 
     /// Which of these hands to try now. Trials come at growing intervals. But one liar may have chosen all the hinted
