@@ -357,6 +357,24 @@ async fn a_download_goes_on_after_a_night_asleep() {
     }
 }
 
+/// The phone loses its link and sleeps, for longer than any server may be silent.
+#[tokio::test(start_paused = true)]
+#[ignore = "long"]
+async fn a_pause_is_not_blamed_on_the_only_source() {
+    for case in in_every_way(None).filter(|it| it.has_one_source) {
+        let (world, folder) = (World::new(case), TempDir::new().unwrap());
+        let client = world.client(1, &folder);
+        let mut refresh = std::pin::pin!(client.refresh());
+        assert!(timeout(Duration::from_secs(5), &mut refresh).await.is_err());
+        let silence = |is_silent| world.network.paths().silence(address(0).into(), is_silent);
+        silence(true);
+        assert!(timeout(Duration::from_secs(6), &mut refresh).await.is_err());
+        sleep(Duration::from_secs(20)).await;
+        silence(false);
+        assert_eq!(refresh.await.unwrap().directory.period().0, FIRST);
+    }
+}
+
 /// A known issue: finer steps would give a server more marks. See `journal/design/no-waking-is-wasted.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "each waking began again")]
