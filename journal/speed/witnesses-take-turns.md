@@ -47,7 +47,7 @@ With 8,000 relays and `--shrink 20` the load runs in about a minute, and shows t
 |---|---|---|---|
 | Never | 5.6 s | 5.1 s | None in four seeds |
 | After any denial | 4.3 s | **8.2 s** | Not run |
-| After a denial by a guard that has no line | 4.6 s | 4.3 s | **31 of about 7,000, by up to 6 s** |
+| After a denial by a guard that has no line | 4.6 s | 4.3 s | **28 of 6,472, by up to 6 s** |
 | As kept | 4.3 s | 5.1 s | None in four seeds |
 
 On slow caches the guards themselves are swamped, and the authorities, whose processors the simulation doesn't limit, serve the slowest clients. They still do, so **a crowd that overloads the caches too still reaches the authorities.**
