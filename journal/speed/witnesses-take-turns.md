@@ -21,7 +21,7 @@ Witnesses are *scarce* if four turns don't fit before the top, or into 10 s if t
 | All, shortly before the top, in a try that began before the deadline | It has had no turn yet |
 | Two for each witness that has failed | It must find out whether most are dead, and so reach the authorities |
 
-A network with up to five caches for each fallback behaves as before. With hourly periods, so does the grown network until 100 s before the top. `fetch`, and a client with no list, ask as they did.
+A network with up to five caches for each fallback behaves as before. With hourly periods, so does the grown network until 100 s before the top. `fetch` asks as it did, and a client that a try leaves without a usable list waits for no turn.
 
 ## Results
 
@@ -38,6 +38,8 @@ All figures are **simulated**, one run each on seed 1. The tenth is `scenarios/w
 | A warm client's requests | 22.7 | 15.4 |
 
 This includes [the fix for honest servers that were called wrong](../bugs/honest-servers-were-called-wrong.md), which made no difference once nobody was swamped: the first trial lacked it, and took 4.6 s.
+
+With whole lists and `--shrink 20`, 13.8 s fell to 7.6, and 4,983 connections to authorities to none. That is under the lab's floor of 9.1 s, which has no client catch up while it waits. Cold clients took 51 s either way.
 
 With 8,000 relays and `--shrink 20` the load runs in about a minute, and shows the same. With twelve fallbacks and 600 caches, 71% of their datagrams overflowed and 17 servers saw a warm client. Now it is 3% and 5.
 
@@ -60,7 +62,20 @@ Two other designs were only reasoned.
 
 ## What it costs
 
-Where witnesses are scarce, a client whose guards mostly deny a list that exists, and whose first witness does too, waits a turn for each further witness. A silent one costs it 10 s. With periods of a minute it may then miss the top. With hourly ones it has asked all eight by then, unless it started later.
+Where witnesses are scarce, a client whose guards mostly deny a list that exists, and whose first witness does too, waits a turn for each further witness. A silent one costs it 10 s. With periods of a minute it may then miss the top. With hourly ones a running client has asked all eight by then, and only one that wakes or starts after the top waits.
+
+A tester, a model, found that the first version made that client wait for its next poll, 90 s later, and not for its turn, even if its list had expired. My test had tried once a second, and so never used the time that the pace gave.
+These are 40 real clients in virtual time, with hourly periods and 50 caches for each fallback. Their guards all lag, and they start 5 s after the top. Figures are seconds until nine tenths have the list.
+
+| Fallbacks | List held | Without turns | First version | Now |
+|---|---|---|---|---|
+| Half lag | Usable | 3 | 163 | 51 |
+| Half lag | Expired | 4 | 128 | 7 |
+| All but one lag | Usable | 12 | 562 | 151 |
+| All but one lag | Expired | 11 | 307 | 12 |
+| All are silent | Either | 11 | 31 | 31 |
+
+So an outage that outlasts every client's list loads the witnesses at the old pace, though no line multiplies it. Trying at each turn with periods of a minute too took `late-list` from 17 requests to 20, so it is done only where polls are rarer than turns.
 
 Whoever lists many caches lengthens the turn, up to one period. With hourly periods and 40 fallbacks, it takes over 12,000 caches to change anything before the top.
 

@@ -42,8 +42,10 @@ pub struct Retries {
     unanswered: u32,
     /// When the witnesses were first asked, and how many have been since.
     check: Option<(Timestamp, usize)>,
-    /// Whether they were scarce at the last try, so that no haste brings the next one's turn.
-    were_scarce: bool,
+    /// If they were scarce at the last try: how many may be asked at once, and how often one more.
+    turns: Option<(usize, Duration)>,
+    /// Whether that try left no usable list. Its users have no paths, so it waits for no turn.
+    lacks_list: bool,
 }
 
 /// One download to make.
@@ -104,12 +106,10 @@ impl Retries {
             .max(newest.map_or(Period(0), Period::next));
         let is_due = now >= schedule.deadline(wanted) || wanted <= schedule.period_at(now);
         let time_to_top = time_to_top(schedule, wanted, now);
-        let scarce = scarce_witnesses(caches, time_to_top);
-        self.were_scarce = scarce.is_some();
+        let scarce = scarce_witnesses(caches, time_to_top).filter(|_| !self.lacks_list);
         // Whatever number of caches is listed, some witness is asked in each period.
-        let turn = scarce.map_or(Duration::ZERO, |_| {
-            caches.witnesses_turn().min(schedule.length)
-        });
+        self.turns = scarce.map(|at_once| (at_once, caches.witnesses_turn().min(schedule.length)));
+        let (_, turn) = self.turns.unwrap_or_default();
         // A check that is dated in the future was made under a wrong clock, and doesn't count.
         let lasts = schedule.length.max(turn * Witnesses::ALL.count as u32);
         self.check
@@ -157,6 +157,8 @@ impl Retries {
                 .map_or(now, |(began, _)| began);
             self.check = Some((began, asked));
         }
+        self.lacks_list = !has_usable;
+        self.turns.take_if(|_| self.lacks_list);
         if miss == Miss::Advanced {
             return now;
         }
@@ -174,7 +176,7 @@ impl Retries {
         // All witnesses must be heard before the top, if that is still ahead. A try that began before the
         // deadline has asked none, however late it ends.
         let soon = time_to_top(schedule, last.wanted, now).map(|time| time / 4);
-        let has_more_to_hear = (1..Witnesses::ALL.count).contains(&asked) && !self.were_scarce
+        let has_more_to_hear = (1..Witnesses::ALL.count).contains(&asked) && self.turns.is_none()
             || soon.is_some() && self.check.is_none();
         let wait = match self.unanswered.checked_sub(1) {
             None if has_more_to_hear => (poll_interval / 2)
@@ -201,7 +203,16 @@ impl Retries {
         };
         // Polls are spread already, and a run of short pauses would only add requests.
         let spread = if wait == poll_interval { 4 } else { 2 };
-        between(now + wait - wait / spread, now + wait, fraction)
+        let retry = between(now + wait - wait / spread, now + wait, fraction);
+        let turn = self.next_turn(poll_interval).filter(|_| !is_unanswered);
+        turn.map_or(retry, |turn| retry.min(turn.max(now) + MIN_PAUSE))
+    }
+
+    /// When the next of scarce witnesses may be asked, if one is left, and polls don't come as often anyway.
+    fn next_turn(&self, poll_interval: Duration) -> Option<Timestamp> {
+        let ((began, asked), (at_once, turn)) = self.check.zip(self.turns)?;
+        let turns = (asked + 1).saturating_sub(at_once) as u32;
+        (asked < Witnesses::ALL.count && turn < poll_interval).then(|| began + turn * turns)
     }
 }
 

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use lanternway_download::pace::{Miss, Retries};
 use lanternway_download::{Fault, Offence, Outcome, Witnesses};
-use lanternway_format::Period;
+use lanternway_format::{Period, Schedule};
 
 use crate::mock::ROUND_TRIP;
-use crate::scripted::{AUTHORITY as FIRST_AUTHORITY, NO_QUEUE, SECOND, Stage, cache, holding};
+use crate::scripted::{
+    AUTHORITY as FIRST_AUTHORITY, HOUR, NO_QUEUE, SECOND, Stage, cache, holding,
+};
 use crate::sim::Conduct::{self, *};
 use crate::sim::{AUTHORITY, MIDDLING_BASE, Net, Run};
 use crate::world::{PERIOD, World};
@@ -325,6 +327,31 @@ fn the_witnesses_of_a_large_network_are_asked_no_faster_than_they_answer_and_eac
     assert_eq!(turns(40), [0, 0, 5, 10, 15, 20, 25, 30, 60]);
     assert_eq!(turns(200), [0, 25, 50, 75, 100, 125, 150, 175, 200]);
     assert_eq!(turns(2000), [0, 60, 120, 180, 240, 300, 360, 420, 480]);
+}
+
+/// Polls are then 90 s apart, and a turn takes 25.
+#[test]
+fn with_hourly_periods_a_witness_is_asked_at_its_turn_and_sooner_without_a_usable_list() {
+    let mut net = Net::of(&[Honest; 200]);
+    net.fallbacks = (0..4).collect();
+    let (caches, stage) = (net.caches(true), Stage::new(HOUR, 0..4));
+    let schedule = Schedule {
+        genesis: stage.top_of(1),
+        length: HOUR,
+    };
+    for (has_usable, seconds) in [(true, 175..176), (false, 4..17)] {
+        let (top, mut retries) = (stage.top_of(101), Retries::default());
+        let mut now = top;
+        loop {
+            let attempt = retries.next_try(&schedule, &caches, Some(Period(100)), now);
+            if attempt.witnesses.skip + attempt.witnesses.count == Witnesses::ALL.count {
+                break;
+            }
+            now = retries.handle_miss(&schedule, attempt, Miss::Denied, now, has_usable, 0.5);
+        }
+        let took = now.since(top);
+        assert!(seconds.contains(&took.as_secs()), "{has_usable}: {took:?}");
+    }
 }
 
 fn assert_nobody_is_called_wrong(run: &Run, what: impl std::fmt::Debug) {
