@@ -13,7 +13,17 @@ It now opens the authority's own votes without either, and spells addresses only
 | A later one with no result | 21 to 26 ms | |
 | One with 20 results | **140 to 240 ms.** The third in a row is refused | |
 
-By reading, the rest is `Footprint::at`, which passes over the whole list for each result. One footprint for each list should end that, and wasn't built.
+The rest was `Footprint::at`, which passed over the whole list for each result, to add up the bytes of its ranges. One pass now serves all of a page's results. A footprint that is kept for each list would save that pass too, but would take memory for every range.
+
+These are three rounds of searches on a later network, with a release build of 9322ac4d and all its processes on eight cores. None was refused.
+
+| Search | Takes |
+|---|---|
+| The first of a list, with no result | 64 to 78 ms |
+| A later one with no result | 18 to 32 ms |
+| One with 20 results | 40 to 69 ms |
+
+So the target is missed by up to 28 ms. The first search of a list also decodes the votes, and each one spells every entry's id and key.
 
 ## The annex
 

@@ -71,3 +71,26 @@ In most runs of both builds one origin also fell behind, and gave as few as 6 re
 
 The simulation had links of 1 Gbit/s and 1,390 uploads at each origin. It shows that the links' window takes about 2 s to open between continents. That will matter once the processors don't, and the patch is kept for then.
 The seeds were 774000 to 774119 and 775000 to 775199.
+
+## A second look at both
+
+Neither changed the product. The profiles are of a release build of 3bc9fdb3, on cores that all nine authorities and the relays shared.
+
+**Receipts.** Over the burst an authority spent 2.5 core-seconds on the protocol, 2.3 on its disk's threads, 1.7 on the public port, 1.7 on probes and 0.8 on links. The burst took 14 s there.
+The disk's part was the one plain thing. Commits followed each other without a pause, each with a new thread, a new marker file and its syncs, and 82% of that time was the kernel's.
+
+[Starting commits at least 40 ms apart](an-authority-at-50000-relays/fewer-commits.patch) **gained nothing.** These are alternating runs of a development build, with 20,000 relays on eight cores. The checker passed each.
+
+| Seed | p99 without; with, s | All authorities' processor time in the run, s |
+|---|---|---|
+| 1 | 6.2; 5.5 | 76; 79 |
+| 2 | 5.2; 5.5 | 74; 70 |
+| 3 | 5.8; 6.5 | 75; 83 |
+
+The disk's time probably follows a burst's length, and isn't its cause. I didn't count the commits, and they may already have taken about that long on this disk.
+
+**Memory.** Nine authorities peaked at 327 to 412 MiB, with a median of 342. The one that was watched had 186 MiB before the first round began, of which 26 were the program. The round then added 173 in three seconds.
+Page faults put that down to decoding the nine votes, to each vote's table of uploads that are still to be found, and to decoding every descriptor once for the authority's own vote and once for the merge.
+
+Those two vectors of descriptors grow by doubling, and had the most faults. But room that is never touched takes no memory, and their old copies are gone before the peak. So exact lengths should gain nothing, and weren't tried.
+Even a round that took no memory would leave only 14 MiB under the target, so the one table of uploads is still the only way to it.
