@@ -78,7 +78,7 @@ The clients' limit is [the lab's floor](../../lab/herd.md#the-floor): the bytes 
 
 **The simulator can be trusted.** It had given 5.8 and 33 s for the tenth with lists, and 3.7 and 4.9 with maps and a lost region. I had expected real hosts to cost a third more, for the shared addresses. They cost that much warm, and nothing cold.
 
-**No client waits for the round.** It takes four to nine times its limit, nearly all of it in waiting, but ends over 20 s before the top, or 25 minutes with hourly periods. So it wasn't worked on.
+**No client waits for the round.** It takes four to fourteen times its limit, mostly in waiting, but ends over 20 s before the top, or 25 minutes with hourly periods. So it wasn't worked on.
 
 **In the herd the links are full and the processors are not.** Caches sent at 80 to 88% of their stated links, and used a fifth of a core. So only fewer bytes can shorten the median, which is what maps do: 11 GB in place of 44.
 The cold waits are 1.3 to 1.9 times their limits at the grown size.
@@ -99,8 +99,8 @@ To reach 28 s those clients would need a tenth of the links during the rush, and
 | Generators' lateness at p99 | 4.5 s | 0.02 s |
 | Until 99% had it | 6.8 s, void | 7.6 s |
 
-So the turns spared the authorities, and didn't shorten the wait, though the simulation had it fall from 9.7 to 5.1 s. Three things fill those seconds. The list takes 1.5 s to reach the caches. They then compute for about 4 s at a full core, building deltas, while all clients ask. And the last hundredth come a poll later, I suppose because their call was lost.
-The fallbacks' machines were still over 90% busy, of which the cache itself was an eighth and the rest the kernel and the tunnel.
+So the turns spared the authorities, and didn't shorten the wait, though the simulation had it fall from 9.7 to 5.1 s. Three things fill those seconds. The list takes 0.5 to 1.5 s to reach the caches. They then compute for about 4 s at a full core, building deltas, while all clients ask. And the last hundredth come a poll later, I suppose because their call was lost.
+The fallbacks' machines were still over 90% busy, of which the cache itself was an eighth and the rest the tunnel, the kernel and stolen time.
 The rule was changed once more after this run, so that a client waits no longer than its next turn. That was only simulated.
 
 **A guess that was wrong.** Cold clients 30 ms from the caches had a median of 0.2 s, and those at 103 ms had 1.6. I first took that for a bias towards near clients. But those hosts were nearly alone in their /24, and caches share their links by range, which is the likelier cause. It wasn't tested.
