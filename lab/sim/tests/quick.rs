@@ -81,6 +81,24 @@ fn a_wrong_clock_and_two_liars_do_not_set_the_time_that_one_with_five_peers_tell
     run(Family::Clocks, [773_006]);
 }
 
+/// A known issue: it has rebooted on a clock that is a day ahead, and so can't note when that was. A restart just before
+/// a cut then counts as the reboot, and it sits that round out.
+#[test]
+#[should_panic(expected = "don't serve period 6")]
+#[ignore = "long"]
+fn one_of_six_that_restarts_at_a_cut_after_a_reboot_on_a_wrong_clock_costs_no_period() {
+    run(Family::Clocks, [200]);
+}
+
+/// A known issue: all nine have lost their disks, and five restart just after a cut, before they have caught up. They then
+/// don't go by their journals, and sit that round out.
+#[test]
+#[should_panic(expected = "don't serve period 3")]
+#[ignore = "long"]
+fn lost_authorities_that_restart_after_a_cut_take_part_in_its_round() {
+    run(Family::Restarts, [47]);
+}
+
 /// Nine origins could fill links of 100 kbit/s before any acknowledgement shows that they are full.
 #[test]
 #[ignore = "long"]
@@ -263,6 +281,12 @@ fn liars_and_restarts_neither_pass_a_budget_nor_keep_an_operator_out() {
 #[ignore = "long"]
 fn nine_that_lose_their_disks_before_the_second_round_build_on_the_first_list() {
     run(Family::Restarts, [103]);
+}
+
+#[test]
+#[ignore = "long"]
+fn nine_that_lose_every_copy_of_a_final_list_may_begin_anew() {
+    run(Family::Restarts, [15]);
 }
 
 #[test]

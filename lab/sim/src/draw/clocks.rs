@@ -32,6 +32,11 @@ impl Draw {
         let end = start + Duration::from_secs(60) + self.up_to(300_000);
         let (count, restarted) = (self.pick(&[6, 6, 7, 9]), self.honest());
         let steps: u32 = self.pick(&[1, 1, 1, 50]);
+        // Only a step that is within the skew, and that pings show before the next, could pass for the peers' time.
+        let (error_ms, steps, pause) = match self.plan.seed % 16 {
+            15 => (15_000, 10, Duration::from_secs(6)),
+            _ => (error_ms, steps, Duration::from_secs(1)),
+        };
         for host in self.some((0..SEATS).collect(), count).iter() {
             let start = start + self.up_to(3000);
             let restarts = self.plan.liars.contains(host) || host == restarted && self.rng.random();
@@ -52,10 +57,7 @@ impl Draw {
                 continue;
             }
             for step in 0..steps {
-                let (start, error_ms) = (
-                    start + Duration::from_secs(1) * step,
-                    error_ms / i64::from(steps),
-                );
+                let (start, error_ms) = (start + pause * step, error_ms / i64::from(steps));
                 self.plan
                     .faults
                     .push((start..end, Fault::ClockJump { host, error_ms }));
@@ -124,6 +126,44 @@ impl Draw {
             std::array::from_fn(|from| Hosts::from_iter([host]).filter(|_| late.contains(from)));
         self.lose(span, links, &[Class::Clock]);
         self.restart(host, start..start, Trigger::AtOnce, WIPE);
+    }
+
+    /// The same at its worst: three of the first five to answer are behind, and the round is still open once it has
+    /// caught up. So only its own clock shows that it may have voted. Nobody lies.
+    pub(super) fn reboot_behind_a_slow_median(&mut self, period: Period) {
+        let start = cut(period) + schedule().skew();
+        let span = start..start + Duration::from_secs(4);
+        let [host, a, b, c, late @ ..] = [0, 1, 2, 3, 4, 5, 6];
+        for host in [a, b, c] {
+            let error_ms = -20_000;
+            (self.plan.faults).push((span.clone(), Fault::ClockStep { host, error_ms }));
+            self.confirm_clock(host, start);
+        }
+        let links = std::array::from_fn(|from| Hosts::one(host).filter(|_| late.contains(&from)));
+        self.lose(span.clone(), links, &[Class::Clock]);
+        let open = cut(period) - schedule().skew()..span.end + Duration::from_secs(15);
+        self.lose(open, EVERY_LINK, &[Class::Propose]);
+        self.restart_at_once(host, start, WIPE);
+    }
+
+    /// An authority misses a decision, votes in the next round, and reboots on a clock that is back in the first. A peer
+    /// with the same clock is still there, and shows it the decision. Nobody lies.
+    pub(super) fn reboot_into_the_last_round(&mut self, period: Period) {
+        if period == Period(1) {
+            return;
+        }
+        let (host, peer, skew) = (0, 1, schedule().skew());
+        let (last_cut, reboot) = (cut(period.previous()) - skew, cut(period) + skew);
+        let (end, error_ms) = (reboot + Duration::from_secs(5), -20_000);
+        for (host, start) in [(peer, cut(period) - 2 * skew), (host, reboot)] {
+            (self.plan.faults).push((start..end, Fault::ClockStep { host, error_ms }));
+        }
+        self.confirm_clock(peer, cut(period) - 2 * skew);
+        self.restart_at_once(host, reboot, Restart::reboot(Disk::Kept));
+        let decisions = [Class::Commit, Class::Decided];
+        self.lose(last_cut..reboot, [Hosts::one(host); HOSTS], &decisions);
+        self.lose(last_cut..end, EVERY_LINK, &[Class::Sign]);
+        self.lose(cut(period) - skew..end, EVERY_LINK, &[Class::Propose]);
     }
 
     /// The fastest clock votes, and is back with nothing before the others reach the cut.
@@ -195,11 +235,11 @@ impl Draw {
 
     /// Its operator restarts it, so that it goes by whatever its system clock says then.
     fn confirm_clock(&mut self, host: usize, at: Duration) {
+        self.restart_at_once(host, at, Restart::PROCESS);
+    }
+
+    pub(super) fn restart_at_once(&mut self, host: usize, at: Duration, restart: Restart) {
         let (trigger, downtime) = (Trigger::AtOnce, Duration::ZERO);
-        let restart = Restart {
-            reboots: false,
-            disk: Disk::Kept,
-        };
         self.plan.faults.push((
             at..at,
             Fault::Crash {

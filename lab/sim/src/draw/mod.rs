@@ -127,6 +127,9 @@ impl Family {
         if self == Self::ClockJumps {
             draw.clocks_jump_together();
         }
+        if self == Self::Restarts && seed % 32 == 16 {
+            draw.leave_the_first_document_to_slow_caches();
+        }
         if self == Self::Rivals {
             draw.rivals();
         }
@@ -226,6 +229,7 @@ impl Draw {
             }
             Family::Handovers if seed % 5 == 4 => placement(2, 1),
             Family::Rivals if seed.is_multiple_of(2) => placement(0, 0),
+            Family::Clocks if [16, 17].contains(&(seed % 32)) => placement(0, 0),
             Family::Split
             | Family::Rivals
             | Family::SharedKeys
@@ -410,6 +414,8 @@ impl Draw {
                 Self::crash,
             ],
             Family::Clocks if self.plan.seed % 4 == 3 => &[Self::reboot_when_all_clocks_go_back],
+            Family::Clocks if self.plan.seed % 32 == 16 => &[Self::reboot_behind_a_slow_median],
+            Family::Clocks if self.plan.seed % 32 == 17 => &[Self::reboot_into_the_last_round],
             Family::Clocks => &[
                 Self::reboot_among_wrong_clocks,
                 Self::reboot_into_the_future,

@@ -7,12 +7,29 @@ use rand::Rng as _;
 
 use super::draft::{Draw, WIPE};
 use crate::{
-    Class, Disk, Fault, Restart, Trigger,
-    plan::{SEATS, cut},
+    ALL_HOSTS, Class, Disk, Fault, Hosts, LinkFault, Restart, Trigger,
+    plan::{HOSTS, SEATS, cut},
     schedule,
 };
 
 impl Draw {
+    /// Only one authority and the caches get the first document. Another restarts just before the next cut. It isn't
+    /// lost, so nothing but the wait for the caches keeps it from voting on no parent.
+    pub(super) fn leave_the_first_document_to_slow_caches(&mut self) {
+        (self.plan.has_caches, self.plan.has_slow_caches) = (true, true);
+        let (restarted, holder) = (self.honest(), self.honest());
+        let (first, second) = (cut(Period(1)), cut(Period(2)));
+        let (end, others) = (
+            second + Duration::from_secs(5),
+            ALL_HOSTS.without(Hosts::one(holder)),
+        );
+        let signatures = [Class::Sign, Class::Published];
+        self.lose(Duration::ZERO..end, [others; HOSTS], &signatures);
+        let away = first + Duration::from_secs(1)..end;
+        (self.plan.link_faults).push((away, LinkFault::around(Hosts::one(holder))));
+        self.restart_at_once(restarted, second - Duration::from_secs(5), Restart::PROCESS);
+    }
+
     pub(super) fn pause(&mut self, period: Period) {
         let fault = (
             self.span(period),
