@@ -37,11 +37,29 @@ class Key:
     revokes_below: int = 0
 
 
+class Pace:
+    """Wakes relays just before a fault. It holds them while uploads are late, since a new one hides a loss."""
+
+    def __init__(self) -> None:
+        self._rush, self.hold = threading.Condition(), threading.Lock()
+
+    def pause(self, seconds: float, heeds_hold: bool) -> None:
+        with self._rush:
+            self._rush.wait(seconds)
+        if heeds_hold:
+            with self.hold:
+                pass
+
+    def hurry(self) -> None:
+        with self._rush:
+            self._rush.notify(RELAYS // 2)
+
+
 class Relay:
     """Its commands never overlap. A quarter keep their identity keys online, and another quarter are robbed."""
 
-    def __init__(self, stage: Stage, number: int, rush: threading.Condition) -> None:
-        self._stage, self._number, self._rush = stage, number, rush
+    def __init__(self, stage: Stage, number: int, pace: Pace) -> None:
+        self._stage, self._number, self._pace = stage, number, pace
         self._lot, self._nicknames = stage.lot(f"relay {number}"), (f"n{it}" for it in itertools.count())
         self._home, self._newest = Path(f"relays/{number}"), Key()
         self._keys = {"first": Key(), "second": Key()}
@@ -60,8 +78,7 @@ class Relay:
                     self._command("thief")
                 self._renew(revoke=is_robbed)
             self._command(lot.choice(sorted(self._keys)), leaves=lot.random() < 0.25)
-            with self._rush:
-                self._rush.wait(min(lot.expovariate(1 / MEAN_PAUSE_S), 2 * MEAN_PAUSE_S))
+            self._pace.pause(min(lot.expovariate(1 / MEAN_PAUSE_S), 2 * MEAN_PAUSE_S), lot.random() < 0.8)
 
     def _renew(self, revoke: bool = False) -> None:
         options = ["--lifetime", self._lot.choice(LIFETIMES), *["--revoke"] * revoke]
@@ -107,8 +124,8 @@ class Relay:
 
 
 class Nemesis:
-    def __init__(self, stage: Stage, rush: threading.Condition) -> None:
-        self._stage, self._rush, self._lot = stage, rush, stage.lot("faults")
+    def __init__(self, stage: Stage, pace: Pace) -> None:
+        self._stage, self._pace, self._lot = stage, pace, stage.lot("faults")
         self._quorum, self._ahead_s = stage.network.quorum, 0
 
     def play(self) -> None:
@@ -123,17 +140,17 @@ class Nemesis:
     def _mishaps(self, names: list[str]) -> None:
         """Up to five stop in the middle of uploads, so that commands fail and leave descriptors behind."""
         lot = self._lot
-        self._hurry()
+        self._pace.hurry()
         plan = [(it, lot.choice(["kill", "pause"]), lot.uniform(0, 0.3), lot.uniform(1, 14)) for it in names]
         self._stage.fail(plan[: lot.randint(3, 5)])
 
     def _losses(self, names: list[str]) -> None:
         """An origin freezes in the middle of uploads, while three others lose their disks in turn."""
-        self._hurry()
+        self._pace.hurry()
         time.sleep(self._lot.uniform(0, 0.3))
         with self._stage.failing(names[:1], "pause"):
             self._lose_disks(names[1:4])
-            self._hurry()
+            self._pace.hurry()
             time.sleep(2)
 
     def _lose_disks(self, names: list[str]) -> None:
@@ -155,30 +172,32 @@ class Nemesis:
                 stage.processes.send(name, signal.SIGSTOP)
                 snapshots.append(Snapshot(name))
                 stage.processes.send(name, signal.SIGCONT)
-            self._hurry()
+            self._pace.hurry()
             time.sleep(0.5 * PERIOD_S)
             stage.kill(*holders, *forgetters)
             restored_ms = now_ms()
             for snapshot in snapshots:
                 snapshot.boot()
-        stage.start(*forgetters)
-        stage.await_lists(self._lot.choice([2, 6, 15]))
-        stage.start(*holders)
-        stage.recorder.add(
-            Forgetting(node="all", began_ms=began_ms, ended_ms=now_ms(), restored_ms=restored_ms)
-        )
-        stage.await_lists(3)
+        with self._pace.hold:
+            stage.start(*forgetters)
+            # After the longer absences the holders' votes can't name the uploads, which must be renewed.
+            stage.await_lists(self._lot.choice([3, 15, 17]))
+            stage.start(*holders)
+            stage.recorder.add(
+                Forgetting(node="all", began_ms=began_ms, ended_ms=now_ms(), restored_ms=restored_ms)
+            )
+            stage.await_lists(4)
 
     def _voiding(self, names: list[str]) -> None:
         """Six start with their clocks ahead and sign for a while, and the operators then void those periods."""
         stage, six, began_ms = self._stage, names[: self._quorum], now_ms()
         self._ahead_s += self._lot.choice([3600, 3 * 86400])
-        self._hurry()
+        self._pace.hurry()
         time.sleep(self._lot.uniform(0.2, 1))
         stage.kill(*six)
         stage.start(*six, env=os.environ | clock_ahead(self._ahead_s))
         stage.await_lists(2)
-        self._hurry()
+        self._pace.hurry()
         stage.await_lists(self._lot.randint(1, 3))
         stage.kill(*names)
         first, last = (stage.network.period_at(ms + 1000 * self._ahead_s) for ms in (began_ms, now_ms()))
@@ -188,10 +207,6 @@ class Nemesis:
         os.replace("new.toml", "network.toml")
         stage.recorder.add(Fault(node=six[0], began_ms=began_ms, ended_ms=now_ms(), kind="voiding"))
         stage.start(*names)
-
-    def _hurry(self) -> None:
-        with self._rush:
-            self._rush.notify(RELAYS // 2)
 
 
 def play(stage: Stage) -> None:
@@ -204,10 +219,10 @@ def play(stage: Stage) -> None:
         stage.add(
             name, Server(f"http://127.0.0.1:{operators.network.ports[name]}", command, Path(name, "data"))
         )
-    rush = threading.Condition()
-    relays = [Relay(stage, number, rush) for number in range(RELAYS)]
+    pace = Pace()
+    relays = [Relay(stage, number, pace) for number in range(RELAYS)]
     stage.await_lists(2)
     stage.begin(*(relay.live for relay in relays))
     stage.await_lists(1)
-    Nemesis(stage, rush).play()
+    Nemesis(stage, pace).play()
     stage.finish()

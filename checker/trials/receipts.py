@@ -37,7 +37,8 @@ def check(record: Record, lists: Lists) -> list[Finding]:
         early = [
             it.get(receipt.node) for header, it in chain if (receipt.listed_from or 0) <= header.period < first
         ]
-        kept.count("listed late", not all(is_shown(receipt, it) for it in early))
+        is_newest = any(entry and entry.revision == receipt.revision for _, entry in owed)
+        kept.count("listed late", is_newest and not all(is_shown(receipt, it) for it in early))
         if lapse := first_lapse(receipt, owed):
             kept.violate(f"{receipt} is not honoured by period {lapse[0].period}, which has {lapse[1]}")
         order.count("receipts")

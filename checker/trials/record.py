@@ -78,8 +78,9 @@ class Fetch(Event):
     error: str | None = None
     is_cold: bool = False
     resumes: bool = False
-    # What was wrong with its line, apart from any lack of datagrams.
+    # What was wrong with its line, apart from any lack of datagrams, and any sleep or outage in mid-run.
     trouble: str | None = None
+    mishap: str | None = None
     # The servers that its packets reached, if those were watched, and the one that `--from` named.
     seen_by: list[str] | None = None
     only_from: str | None = None

@@ -85,8 +85,10 @@ class Client:
         meddle = partial(self._meddle, mishap, delay_s)
         fetch = self._stage.fetch(name, *words, prefix=self._line.host.prefix, meddle=meddle)
         seen_by = sorted(self._names.get(port, f"port {port}") for port in self._line.take_ports())
-        trouble = trouble or (None if mishap == "kill" else mishap)
-        self._stage.recorder.add(replace(fetch, trouble=trouble, seen_by=seen_by, only_from=only_from))
+        mishap = None if mishap == "kill" else mishap
+        self._stage.recorder.add(
+            replace(fetch, trouble=trouble, mishap=mishap, seen_by=seen_by, only_from=only_from)
+        )
         return fetch.code == 0
 
     def _meddle(self, mishap: str | None, delay_s: float, process: subprocess.Popen[bytes]) -> None:

@@ -134,8 +134,11 @@ def check_delivery(record: Record, lists: Lists) -> Finding:
         if fetch.code is None:
             continue
         finding.count("fetches")
-        finding.count(f"with {fetch.trouble}", fetch.trouble is not None)
-        who, due = f"{fetch.node} ({fetch.trouble}) at {fetch.ended_ms}", lists.due(fetch.began_ms)
+        finding.counts.update(f"with {it}" for it in (fetch.trouble, fetch.mishap) if it)
+        who, due = (
+            f"{fetch.node} ({fetch.trouble}, {fetch.mishap}) at {fetch.ended_ms}",
+            lists.due(fetch.began_ms),
+        )
         if fetch.code != 0:
             finding.violate(f"{who} exited with {fetch.code}: {fetch.error}")
         elif lists.period(fetch.file) < due:
@@ -157,13 +160,14 @@ def check_exposure(record: Record) -> Finding:
             continue
         if not fetch.is_cold:
             guards[fetch.node] |= {it for it in seen if not it.startswith(WITNESSES)}
-        elif fetch.trouble:
-            label = f"most that saw a new client with {fetch.trouble}"
-            finding.counts[label] = max(finding.counts[label], len(seen))
         failing = (
             it.began_ms <= fetch.ended_ms and fetch.began_ms < it.ended_ms + settling_ms for it in faults
         )
-        if fetch.trouble or any(failing):
+        if fetch.mishap or any(failing):
+            continue
+        if fetch.trouble:
+            label = f"most that saw a new client with {fetch.trouble}"
+            finding.counts[label] = max(finding.counts[label], len(seen) * fetch.is_cold)
             continue
         finding.count("calm fetches")
         quick = fetch.ended_ms - fetch.began_ms < QUICK_MS
