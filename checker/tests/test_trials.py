@@ -124,6 +124,10 @@ PLANTED: dict[str, tuple[str, Callable[[Trial], None]]] = {
     "a list ahead of its time": ("exact-bytes", lambda it: it.fetch("cold", 6, 5, held=7, is_cold=True)),
     "a kill that sets back": ("exact-bytes", lambda it: it.change("warm", code=None, file=it.files[5])),
     "no list": ("delivered", lambda it: it.change("warm", code=1)),
+    "no list after a sleep": (
+        "delivered",
+        lambda it: it.change("warm", code=1, mishap="sleep", error="too slow"),
+    ),
     "a stale list": ("delivered", lambda it: it.fetch("warm", 7, 5, held=6)),
     "13 see a new client": ("seen", lambda it: it.change("cold", seen_by=caches(13))),
     "3 see a refresh": ("seen", lambda it: it.change("warm", seen_by=caches(3))),

@@ -29,8 +29,8 @@ TROUBLES = [
     "a censor",
 ]
 CALM_S = 70
-# These two are listed as fallbacks, and never fail. Nor does the one that `--from` names.
-LISTED, PINNED = ["cache21", "cache22"], "cache20"
+# These never fail: two that are listed as fallbacks, and two that `--from` names, with a known key and without.
+LISTED, PINNED = ["cache21", "cache22"], ["fallback8", "cache20"]
 
 
 class Client:
@@ -47,7 +47,7 @@ class Client:
             quality = Quality(
                 lot.choice([450, 450, 1000, 4000]), lot.choice(["drop", "drop", "reject", "accept"])
             )
-            only_from = PINNED if trouble != "a censor" and lot.random() < 0.1 else None
+            only_from = lot.choice(PINNED) if trouble != "a censor" and lot.random() < 0.2 else None
             for visit in range(lot.choice([1, 2, 5])):
                 if self._stage.is_over():
                     return
@@ -115,7 +115,7 @@ def play(stage: Stage) -> None:
         config.write_text(f"fallbacks = [{urls}]\n{config.read_text()}")
     stage.await_lists(3)
     stage.begin(*(Client(stage, number).live for number in range(CLIENTS)))
-    lot, caches = stage.lot("faults"), [it for it in stage.named("cache", "fallback") if it != PINNED]
+    lot, caches = stage.lot("faults"), [it for it in stage.named("cache", "fallback") if it not in PINNED]
     while not stage.is_over():
         time.sleep(CALM_S)
         for _ in range(3):

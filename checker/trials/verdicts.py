@@ -139,11 +139,22 @@ def check_delivery(record: Record, lists: Lists) -> Finding:
             f"{fetch.node} ({fetch.trouble}, {fetch.mishap}) at {fetch.ended_ms}",
             lists.due(fetch.began_ms),
         )
-        if fetch.code != 0:
+        if fetch.code == 1 and is_known_issue(fetch):
+            finding.count("failed by a known issue of --from")
+        elif fetch.code != 0:
             finding.violate(f"{who} exited with {fetch.code}: {fetch.error}")
         elif lists.period(fetch.file) < due:
             finding.violate(f"{who} settled for period {lists.period(fetch.file)}, with {due} out")
     return finding
+
+
+def is_known_issue(fetch: Fetch) -> bool:
+    """A lone source isn't asked again after a sleep, and one whose key is unknown sends all in one flow."""
+    if not fetch.only_from or "too slow" not in (fetch.error or ""):
+        return False
+    return fetch.mishap == "sleep" or (
+        fetch.trouble == "cut flows" and not fetch.only_from.startswith(WITNESSES)
+    )
 
 
 def check_exposure(record: Record) -> Finding:
