@@ -148,9 +148,9 @@ class Stage:
         )
         if file and name in self.network.names:
             its = int(text.split(b"\nperiod ", 1)[1].split(None, 1)[0])
-            self._newest = (
-                its if its > self._newest or self._newest > self.network.period_at(now_ms()) else self._newest
-            )
+            # Only a list that was signed ahead of time makes way for an earlier one.
+            if its > self._newest or self._newest > self.network.period_at(now_ms()):
+                self._newest = its
             self.recorder.keep(whole(f"{url}/v1/annex/{its}")[1])
         return status
 
@@ -169,11 +169,9 @@ class Stage:
         ):
             meddle(process)
             output = process.communicate(timeout=COMMAND_LIMIT_S)[0]
-        return (
-            (None, {})
-            if process.returncode == -signal.SIGKILL
-            else (process.returncode, json.loads(output or "{}"))
-        )
+        if process.returncode == -signal.SIGKILL:
+            return None, {}
+        return process.returncode, json.loads(output or "{}")
 
     def fetch(self, client: str, *words: str, **how: Any) -> Fetch:  # noqa: ANN401
         """Runs it in the client's folder. The caller records it."""

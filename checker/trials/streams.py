@@ -14,20 +14,11 @@ from .lines import Line, Quality
 from .stage import Stage
 
 NETWORK = "--period 15s --relays 3000 --caches 22"
+# Roughly. A mishap should come while the snapshot is on its way.
 SNAPSHOT_KBIT = 1400
 CLIENTS = 32
-TROUBLES = [
-    None,
-    None,
-    None,
-    "slowness",
-    "cut flows",
-    "cut flows",
-    "trickles",
-    "trickles",
-    "a policer",
-    "a censor",
-]
+TROUBLES = [None] * 3 + ["slowness", *["cut flows"] * 2, *["trickles"] * 2, "a policer", "a censor"]
+# Between the spells of faults, so that exposure can be judged.
 CALM_S = 70
 # These never fail: two that are listed as fallbacks, and two that `--from` names, with a known key and without.
 LISTED, PINNED = ["cache21", "cache22"], ["fallback8", "cache20"]
