@@ -126,7 +126,7 @@ PLANTED: dict[str, tuple[str, Callable[[Trial], None]]] = {
     "no list": ("delivered", lambda it: it.change("warm", code=1)),
     "no list after a sleep": (
         "delivered",
-        lambda it: it.change("warm", code=1, mishap="sleep", error="too slow"),
+        lambda it: it.change("warm", code=1, mishap="sleep"),
     ),
     "a stale list": ("delivered", lambda it: it.fetch("warm", 7, 5, held=6)),
     "13 see a new client": ("seen", lambda it: it.change("cold", seen_by=caches(13))),

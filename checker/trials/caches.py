@@ -16,8 +16,8 @@ from .verdicts import OPENING_MS
 
 NETWORK = "--period 12s --relays 1000 --caches 3"
 CACHES, CLIENTS = 60, 4
-# In kB/s. On links like these a feed takes about a second, so that faults come in the middle of it.
-CAPACITIES, AUTHORITIES_CAPACITY = [300, 600, 1200], 500
+# In kB/s. An authority then feeds two caches and refers the rest, and faults come in the middle of feeds.
+CAPACITIES, AUTHORITIES_CAPACITY = [300, 600, 1200], 80
 CAP_BYTES = 10**9
 
 

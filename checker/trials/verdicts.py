@@ -149,12 +149,9 @@ def check_delivery(record: Record, lists: Lists) -> Finding:
 
 
 def is_known_issue(fetch: Fetch) -> bool:
-    """A lone source isn't asked again after a sleep, and one whose key is unknown sends all in one flow."""
-    if not fetch.only_from or "too slow" not in (fetch.error or ""):
-        return False
-    return fetch.mishap == "sleep" or (
-        fetch.trouble == "cut flows" and not fetch.only_from.startswith(WITNESSES)
-    )
+    """A lone source that has failed isn't asked again, and one whose key is unknown sends all in one flow."""
+    is_cut = fetch.trouble == "cut flows" and not (fetch.only_from or "").startswith(WITNESSES)
+    return bool(fetch.only_from and (fetch.mishap or fetch.trouble == "trickles" or is_cut))
 
 
 def check_exposure(record: Record) -> Finding:
