@@ -3,6 +3,7 @@
 `LANTERNWAY_PREVIOUS` names the binary of release 0.5.1.
 """
 
+import os
 from pathlib import Path
 
 from rig.network import lines
@@ -40,7 +41,9 @@ def followed(net: Testnet) -> int:
 
 
 def mirrored(net: Testnet) -> set[Path]:
-    return {path for path in (net.folder / "mirror/v1").rglob("*") if not path.name.startswith(".")}
+    # The mirror removes old folders meanwhile, which `rglob` doesn't survive.
+    walk = os.walk(net.folder / "mirror/v1")
+    return {Path(folder, name) for folder, _, names in walk for name in names if not name.startswith(".")}
 
 
 def await_all(net: Testnet) -> bytes:
@@ -97,5 +100,6 @@ def test_services_outlast_the_authorities_upgrade_and_keep_their_data_through_th
         upgrade(net, node)
     newest = await_all(net)
     assert net.run("explain", "--period", period_of(newest), "veteran")["id"].encode() in first
+    net.stop("mirror")
     assert not list(net.folder.rglob("*.damaged"))
     succeed("audit", "chain", "--network", net.network_file)
