@@ -160,7 +160,11 @@ fn streams_that_starve_behind_a_policer_show_a_new_client_to_twelve_servers_at_m
         "clients.datagrams_blocked = 1.0",
     ];
     let line = "downlink = 16, delay_ms = 130, policed_burst = 16";
-    let cold = &simulate(line, &settings)["periods"][0]["waits"]["cold"];
-    assert_eq!(cold["unfinished"], 0, "{cold}");
-    assert!(cold["most_servers"].as_u64().unwrap() <= 12, "{cold}");
+    let with_lines = ["caches.uplinks = [400]", "clients.window = '2s'"];
+    for more in [&[][..], &with_lines] {
+        let report = simulate(line, &[&settings, more].concat());
+        let cold = &report["periods"][0]["waits"]["cold"];
+        assert_eq!(cold["unfinished"], 0, "{cold}");
+        assert!(cold["most_servers"].as_u64().unwrap() <= 12, "{cold}");
+    }
 }

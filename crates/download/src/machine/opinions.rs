@@ -57,8 +57,9 @@ pub(super) fn ask(
     // Liars could otherwise take turns to make short promises.
     let is_slow = left > SLOW || stage == Stage::Promised && waited > 2 * SLOW;
     let could_gain = left > elsewhere || stage == Stage::Stalled;
-    // Starved streams explain a slow update, unless its length does.
-    let is_starved = leader.may_starve(session)
+    // Starved streams explain a slow update, unless its length does. Beside a line no link is seen to be thin.
+    let is_starved = (leader.room.was_thin || leader.has_lines(session))
+        && leader.looks_starved(session)
         && leader.left_bytes() as f64 <= STARVED_BYTES_PER_S * STARVED_TERM.as_secs_f64();
     // In a rush honest caches break their promises, and more witnesses would only be as slow.
     let is_excused = match () {

@@ -86,8 +86,12 @@ impl Offer {
     /// Whether its streams are on a thin link that drops packets. They then back off, and for many seconds look like
     /// sources that trickle and stall. More streams would only make that worse, and more servers can't help.
     pub fn may_starve(&self, session: &Session) -> bool {
-        self.room.was_thin
-            && !session.links.pulls()
+        self.room.was_thin && self.looks_starved(session)
+    }
+
+    /// The same, though the link may never have been seen to be thin.
+    pub fn looks_starved(&self, session: &Session) -> bool {
+        !session.links.pulls()
             && session.inflow.bytes_per_s() < THIN_BYTES_PER_S
             && (self.room.was_late || self.room.inflow.has_burst())
     }
