@@ -83,13 +83,13 @@ impl Offer {
                 || self.may_starve(session) && !self.has_slow_sources(session))
     }
 
-    /// Whether its streams are on a thin link that drops packets. They then back off, and for many seconds look like
-    /// sources that trickle and stall. More streams would only make that worse, and more servers can't help.
+    /// Whether its streams seem to starve behind a policer, where each further one makes that worse.
     pub fn may_starve(&self, session: &Session) -> bool {
-        self.room.was_thin && self.looks_starved(session)
+        self.room.was_thin && self.room.inflow.has_burst() && self.looks_starved(session)
     }
 
-    /// The same, though the link may never have been seen to be thin.
+    /// Whether a slow link may be dropping its streams' packets. They then back off, and for many seconds look like
+    /// sources that trickle and stall.
     pub fn looks_starved(&self, session: &Session) -> bool {
         !session.links.pulls()
             && session.inflow.bytes_per_s() < THIN_BYTES_PER_S
