@@ -3,7 +3,7 @@
 Two tests of wakings failed in one run of CI. In one, 16 wakings of 20 s on plain streams kept nothing. In the other, a night asleep cost 2.02 times the bytes, against a limit of 2.0.
 Both had passed dozens of runs on builds of the hour before, and the real client draws its guards from the system's randomness, so no failure could be repeated.
 
-A feature for tests now seeds a thread's draws. A first attempt seeded the whole process, and two tests still varied, probably because the store's thread draws too.
+A feature for tests now seeds a thread's draws. That left cases with several sources to chance, since guards are drawn in a save, on another thread. So the tests' client now saves on its own thread, and two runs give the same 38 figures.
 With the seed, 3 of 48 draws never finished, and 9 more cost over 3.7 times the bytes.
 
 One trace showed three streams losing their blocks at 16 s, as the line turned out to be thin. A rule for policed links took all blocks from a stream without a seat, even one that had nearly come.

@@ -54,7 +54,7 @@ The ranges are of builds that differ in small ways, and so show the noise: a col
 
 ## The targets
 
-These are the fresh seeds 41, 42 and 43, just before two last changes to streams. No row was confirmed on real sockets here.
+These are the fresh seeds 41, 42 and 43, just before two last changes to streams. No row was confirmed on real sockets here. [A later table](../speed/every-miss-and-its-attempt.md) has the attempts since.
 
 | | Now | Target | Its limit, and what was tried |
 |---|---|---|---|
@@ -76,10 +76,10 @@ These are the fresh seeds 41, 42 and 43, just before two last changes to streams
 ## What remains
 
 - **The code is no shorter.** The new rules took 100 lines fewer, and the fixes and the carriers took those back. Choosing whom to ask, with its rules of privacy, is about 1,900 lines, and the carriers another 3,000.
-- Eight rules can each be switched off with no failure among the machine's tests: a usual wait for a source that hasn't told its own, the slip in choosing a taker, the margins for a full link and for a written range, one new place at a time on a full link, the doubt about a first packet, the pause in opinions near the end, and free seats beside a trickle. They weren't tried on the loads, so they stay.
+- Eight rules could each be switched off with no failure among the machine's tests. [Four gained nothing on the loads either, and are gone](../speed/every-miss-and-its-attempt.md#rules-that-gained-nothing).
 - Four witnesses that agree end the search while an update should take under 45 s. So four liars can cost that long, or the minute that they promise. That is the bound on who sees the client.
 - Guards that promise a long line cost 1.5 s each, [for the same reason](a-question-is-a-place-in-a-line.md#what-failed). 0.5 left them at once.
 - Sources that are all slow from the first moment are never seen alone, and so pass for a full link.
 - Warm waits in mixes 17, 19 and 32 are a quarter to three fifths longer than in 0.5, as they were before. Their cause wasn't traced.
 - A simulated flood of 1,000 connections doesn't follow from its seed, though one of four connections does. The cause wasn't found.
-- Without UDP, two cases are slower than before, on real processes. One honest fallback among tricklers of 1.5 kB/s takes 7 to 15 s, from 1.5, and authorities are asked. With every cache at 5 kB/s it takes 17 to 21 s, from 11, and 7 to 9 authorities are asked, from 1.
+- Without UDP, one honest fallback among tricklers of 1.5 kB/s took 7 to 15 s on real processes, from 1.5, and authorities were asked. Where every cache trickles at 5 kB/s, [they no longer are](../bugs/starved-streams-showed-a-client-to-every-witness.md#when-every-cache-trickles).

@@ -85,10 +85,10 @@ If sources describe different updates, the shortest goes first. Once that is com
 |---|---|
 | Waits in a guard's line | Its other guards, at once |
 | Should take over 6 s, or every source is late | Witnesses, one at a time, until four have offered it or 12 servers have seen the client. If two guards agree and its own link is full, it asks none |
-| Is trickled or stalled after 6 s, or after 30 s where caches have lines | Every witness, at growing intervals |
+| Is stalled, or is short and trickled, after 6 s, or after 30 s where caches have lines | Every witness, at growing intervals |
 | Should take over 45 s, judged after the same times | The same. So a first download on a link under about 90 kbit/s is seen by every witness |
 
-A slow link that loses packets looks like sources that trickle and stall. So while it brings enough to finish within 45 s, it counts as full.
+A slow link that loses packets looks like sources that trickle and stall. So while it brings enough to finish within 45 s, it counts as full. [Streams that may be starving](../bugs/starved-streams-showed-a-client-to-every-witness.md) get a minute for up to 768 kB, and longer once half has come.
 
 A busy cache offers a place in its *line*, and says how long that is. The client hears one more guard, or all of them if the line is over 330 ms long, and joins the shortest. It keeps that place, and takes a second only if that
 saves half of the wait. A promise never keeps it from its other guards. Each line puts the witnesses off by its length, up to 1.5 s, so that is about what a false one costs. Lines at eight witnesses end the search.

@@ -1,6 +1,6 @@
 # What bad links still cost
 
-The aim is a list within 30 s, or 1.15 times what the line needs, and 1.1 times curl's bytes on any link. **On links that pass datagrams whole, nine first downloads in ten now meet the time. Most other targets are missed, and this says by how much and why.**
+The aim is a list within 30 s, or 1.15 times what the line needs, and 1.1 times curl's bytes on any link. **On links that pass datagrams whole, nine first downloads in ten now meet the time. Most other targets are missed, and this says by how much and why.** [A later table](../speed/every-miss-and-its-attempt.md) has the attempts since.
 
 Figures are simulated, on the fresh seeds 7, 8 and 9, unless marked. "Before" is 410ea8b9, and "now" is 9b4aef7f, which also has [the new dealing](dealing-blocks.md). The rows on cut flows, IPv6, mirrors and two weeks, and the real sockets, are of 20414740.
 Drawn links are the 192 of `links scenarios/herd/bad-links.toml --simulate --draw 52`, without the one of 11 s, as multiples of a plain request by BBR.

@@ -75,7 +75,8 @@ The run of the whole with maps fitted in memory, but had not ended in the time t
 
 **A lost region.** One warm client in a thousand took over 11 s. A client whose four guards are all silent asks no witness for 10 s, so that a long path shows it to no more servers. With a third of the caches silent, about a hundredth of the clients have no live guard, so the p99 lies close to that step.
 
-**A restart.** Warm clients without UDP took 15 s, and the others 4 s, at both sizes. That alone makes the p99. At 262f3030 a shrunk hundredth still shows it. The cause was not traced.
+**A restart.** Warm clients without UDP took 15 s, and the others 4 s, at both sizes. That alone makes the p99. Only knocks found a guard that was back, so those clients stayed in the authorities' lines. Since 9c3818b5 they connect again.
+In a hundredth with maps and `--shrink 6`, they take 11 to 17 s with that rule switched off, and 4.0 to 5.3 s with it, on the same seed. On three more seeds it is 5.0 to 5.7 s, beside 4.0 to 4.6 with UDP.
 
 ### A late list
 

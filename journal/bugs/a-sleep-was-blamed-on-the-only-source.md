@@ -1,0 +1,9 @@
+# A sleep was blamed on the only source
+
+A `fetch --from` that was stopped for 16 s in mid-download failed at its waking, and called the server too slow. Release 0.5.1 does the same.
+
+A link that breaks after a checked block is replaced, since the path may be at fault. One that fell silent had a rule of its own, which gave its source up. Both now take the first rule, so each checked block earns a source one more link.
+
+A pause alone didn't show this in virtual time, where the bytes that wait are read before the timer fires. The test also takes the link away. In the search over lies no mix got slower.
+
+An update without blocks, as from a server whose key isn't known, still gets one request.
