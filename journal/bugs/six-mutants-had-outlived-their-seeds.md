@@ -13,7 +13,7 @@ The other six may still have failed on some later seed, but a catch that rare gu
 | `revocation-voids-batches` | A trace showed the holders renewing the void certificate at once | A script leaves no quorum for that before the next cut | `ReceiptHonoured`, `revoked-acceptance` |
 | `revoked-claims-stay` | The tally also refuses a vote whose parent revokes its key. The mutant passed 360 scripts that were made for it | It drops both checks | `VotesAreAccepted`, `revoked-vote` |
 
-Each time a later rule had come to back up the earlier one in the cases that were drawn. For the last no case was found in which the rule stands alone, so only the tests of single rules guard it.
+Each time a later rule had come to back up the earlier one in the cases that were drawn. For the last no case was found in which the rule stands alone, so only the tests of single rules guard it. Four of those fail without it.
 
 ## Two late lists on the way
 
