@@ -16,4 +16,4 @@ That block lay in the first quarter, and its second copy waited behind five seco
 | It keeps a whole range, as without a burst | Median 1.38, worst 1.69 | Up to 1.85 |
 | As the second, and a stuck stream does so too | Median 0.99, worst 1.50 | Up to 1.85 |
 
-What the second costs behind a policer was checked only by the tests of carriers. `DRAW=N` runs the tests of wakings on other draws.
+What the second costs behind a policer was checked only by the tests of carriers. `DRAW=N` runs the tests of wakings on other draws. All pass on draws 1 to 40.

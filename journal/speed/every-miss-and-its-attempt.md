@@ -25,7 +25,7 @@ Figures are p99 seconds. "Real" ones are from [the closing comparison](sockets-a
 | `throttled-phones`; 5 and 30 | 7.3 to 7.6 and 35 to 36, real | 4.1 and 25.5 | [No race for short bodies](../design/what-bad-links-still-cost.md): within the noise. [Streams that starve](../bugs/starved-streams-showed-a-client-to-every-witness.md): nothing on sockets | Second guards and losses. Without datagrams, a client with one stream is near the floor, and one liar holds it |
 | Only mirrors, warm; 2 | 3.5 to 3.7 | 1.9 | [A shorter file](../design/what-bad-links-still-cost.md#a-shorter-file-at-mirrors): 2.1 | It would tell a mirror the period held |
 | Two weeks away; 8 | 8.3 | 8.2 | [Two deltas in one body](../design/long-absences.md): 17 to 8.3. Kept | The padding that hides the lag |
-| Short wakings' bytes with several sources; 1.3 | Median 1.27, p90 1.5, worst 4.2 | What follows a waking's last quarter is lost | [A begun block is finished](../bugs/a-begun-block-was-taken-back.md): worst 5.9 to 1.5 on plain streams. Kept | As the next |
+| Short wakings' bytes with several sources; 1.3 | Median 1.27, p90 1.5, worst 5.4, on 40 draws | What follows a waking's last quarter is lost | [A begun block is finished](../bugs/a-begun-block-was-taken-back.md): worst 5.9 to 1.5 on plain streams. Kept | As the next |
 | Wakings under a quarter; a list | None | Five states of progress | [Finer steps](../design/no-waking-is-wasted.md#how-much-is-kept), which work | A server could mark the client |
 
 The two attempts that gained most, the knock and the five hints, each trade one group's wait for another's bytes or requests. I kept the wait.
