@@ -172,6 +172,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Other systems](design/other-systems.md).
 - [Rations, seats and claims](design/rations-seats-and-claims.md).
 - [What bad links still cost](design/what-bad-links-still-cost.md).
+- [A manual that explains](design/a-manual-that-explains.md).
+- [No two modules import each other](design/modules-without-cycles.md).
+- [One world for the protocol's tests](design/one-world-for-the-protocols-tests.md).
 
 ## Speed
 
@@ -277,6 +280,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Fitting in a phone](speed/fitting-in-a-phone.md).
 - [The whole network](speed/the-whole-network.md).
 - [Why real sockets disagreed with the simulator](speed/sockets-and-the-simulator.md).
+- [Every miss of the download, and its attempt](speed/every-miss-and-its-attempt.md).
+- [What doesn't grow with the network: each target, and what stands in its way](speed/what-does-not-grow.md).
+- [Where the time goes](speed/where-the-time-goes.md).
+- [A large network's witnesses are asked no faster than they answer](speed/witnesses-take-turns.md).
 
 ## Bugs
 
@@ -1136,3 +1143,9 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [`scan` replaced a link](bugs/scan-replaced-a-link.md).
 - [A simulated flood didn't follow from its seed](bugs/a-flood-did-not-follow-from-its-seed.md).
 - [The lab's own reading of metrics starved its looks](bugs/the-labs-own-metrics-starved-its-looks.md).
+- [A begun block was taken back in every waking](bugs/a-begun-block-was-taken-back.md).
+- [A sleep was blamed on the only source](bugs/a-sleep-was-blamed-on-the-only-source.md).
+- [Honest servers were called wrong while a list was late](bugs/honest-servers-were-called-wrong.md).
+- [Six mutants had outlived their seeds](bugs/six-mutants-had-outlived-their-seeds.md).
+- [Starved streams showed a new client to every witness](bugs/starved-streams-showed-a-client-to-every-witness.md).
+- [Two hosts could run one folder on NFS](bugs/two-hosts-shared-a-folder.md).

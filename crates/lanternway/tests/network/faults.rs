@@ -4,10 +4,12 @@ use std::process::Command;
 
 use lanternway_files::order::Order;
 use lanternway_format::{Document, Period};
-use lanternway_net::http;
+use lanternway_net::{http, system_time};
 use lanternway_testnet::{Node, Plan, Ports};
 
-use crate::net::{Net, PERIOD, await_some, relay_command, request, sleep_until};
+use crate::net::{
+    Net, PERIOD, await_document_from, await_some, relay_command, request, sleep_until,
+};
 use crate::support::{fail, succeed};
 
 fn signers(document: &Document) -> Vec<usize> {
@@ -179,13 +181,17 @@ fn six_late_founders_say_that_they_wait_for_an_order_and_publish_once_they_have_
     }
     // The fallback stays down.
     net.cluster.start(&all[..6]).unwrap();
+    // The last order may come just in time for the round that is open.
+    let mut open = Period(0);
     for node in &all[..6] {
+        open = net.schedule().round_at(system_time());
         await_health(node, "`lanternway found`");
         let found = format!("found --keys {}", node.keys_dir().display());
         fail(net.dir(), &found, 1, "add --first-host");
         succeed(net.dir(), &format!("{found} --first-host"));
     }
-    let first = net.await_document(&all[0], "a first document", |_| true);
+    let network = net.testnet.network();
+    let first = await_document_from(network, &all[0].url, open, "a first document", |_| true);
     assert_eq!(first.body().parent, None);
 }
 

@@ -159,7 +159,7 @@ pub fn await_document(
 }
 
 #[track_caller]
-fn await_document_from(
+pub fn await_document_from(
     network: &Network,
     url: &str,
     from: Period,
