@@ -1149,3 +1149,4 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [Six mutants had outlived their seeds](bugs/six-mutants-had-outlived-their-seeds.md).
 - [Starved streams showed a new client to every witness](bugs/starved-streams-showed-a-client-to-every-witness.md).
 - [Two hosts could run one folder on NFS](bugs/two-hosts-shared-a-folder.md).
+- [What still fails on thin links](bugs/what-still-fails-on-thin-links.md).
