@@ -1150,3 +1150,5 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [Starved streams showed a new client to every witness](bugs/starved-streams-showed-a-client-to-every-witness.md).
 - [Two hosts could run one folder on NFS](bugs/two-hosts-shared-a-folder.md).
 - [What still fails on thin links](bugs/what-still-fails-on-thin-links.md).
+- [A test took the second list for the first](bugs/a-test-took-the-second-list-for-the-first.md).
+- [Release 0.6, checked from outside](bugs/release-0.6-checked-from-outside.md).

@@ -1,5 +1,7 @@
 # The whole network
 
+[Where the time goes](where-the-time-goes.md) has the runs on separate machines, and [witnesses take turns](witnesses-take-turns.md) overtakes the section on a late list.
+
 ## The problem
 
 The target is 2,000 caches and 3 million clients, and nearly every figure was from a hundredth of that. The one larger run, a fifth on separate machines, took 14.3 s warm where the hundredth took 5 to 10.5. Nobody knew why.
