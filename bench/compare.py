@@ -25,7 +25,7 @@ from typing import Any
 
 HERD = Path(__file__).resolve().parent.parent / "scenarios" / "herd"
 CLIENTS = 25_000
-# The sizes at which docs/performance.md and the journal give these.
+# The sizes at which the journal gives these.
 SIZES = {
     "grown": ["--shrink", "3", "--set", "clients.count=30"],
     "late-list": ["--shrink", "16"],

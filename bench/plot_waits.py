@@ -1,6 +1,6 @@
 """Draws the waits in reports of `lanternway-lab run --json` or `simulate --json` as one SVG plot.
 
-    python3 bench/plot_waits.py "Release 0.3=new.json" "Release 0.2=old.json" > docs/waits.svg
+    python3 bench/plot_waits.py "After=new.json" "Before=old.json" > waits.svg
 
 The first report's lines are solid, and the others' dashed. The share of clients that are still
 waiting is on a logarithmic scale, so that the slowest hundredth can be seen.

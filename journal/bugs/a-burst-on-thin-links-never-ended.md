@@ -28,7 +28,7 @@ Each row adds to those above it. The changes within a row weren't measured apart
 | A batch takes up the window until it has its receipts; the links are emptied earlier before the cut; a sign of life always goes | 32 s | 0.79 s | 2 of 3 |
 | A view more for each leader on thin links; no redialling while other connections show a queue | | | 8 of 8, on two seeds |
 
-[The protocol](../design/the-protocols-rules.md#full-links) has the rules, and [Performance](../../docs/performance.md#thin-links) the figures on fresh seeds.
+[The protocol](../design/the-protocols-rules.md#full-links) has the rules, and [another entry](../speed/figures-of-earlier-releases.md#thin-links) the figures on fresh seeds.
 On fast links nothing was lost. Side by side in a shortened `upload-burst`, the median receipt took 3.1 s with the pacing and 3.3 s without, and the best second had 4,903 and 4,253.
 
 ## Wrong guesses

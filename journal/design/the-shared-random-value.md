@@ -36,7 +36,7 @@ A client can't see a relay's age, which is in the annex.
 
 ## What it costs
 
-[Performance](../../docs/performance.md#the-random-value) has the table. The herd is `lanternway-lab simulate scenarios/herd/default.toml --shrink 4`, on one seed.
+[Another entry](../speed/figures-of-earlier-releases.md#the-random-value) has the table. The herd is `lanternway-lab simulate scenarios/herd/default.toml --shrink 4`, on one seed.
 Its cold p99 rose by 0.13 s for 54 B more in 479 kB, and its cold median by 0.016 s. I take that for the scatter of the slowest ten of 1,000 clients, and didn't try other seeds.
 The round is the median `since_cut_ms` that authorities logged under `lanternway up --period 3s --relays 1000 --caches 0`. The annex's figure is from one run of each on a busy machine.
 

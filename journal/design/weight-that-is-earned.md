@@ -30,4 +30,4 @@ Two ways round it were found later (6c3e4c8). Only listed addresses are tested, 
 changed its port before every vote kept it for ever. And a crowd that stopped serving together outnumbered the rest, which an
 authority took for its own failure. A cache now has no capacity at an untested address, and failures are counted by weight.
 
-`docs/performance.md` has what each crowd gets now.
+[Another entry](../speed/figures-of-earlier-releases.md#what-one-party-gets) has what each crowd gets.

@@ -6,7 +6,7 @@ The [client's side](one-place-in-one-line.md) and the [cache's side](a-line-as-f
 
 *Old* is commit 9fee9f6e, whose cache and download schedule are those of 0.4. *New* is e0b8faf6. It has the line and the [cheaper cache](a-cache-that-does-more-with-one-core.md), so the table doesn't say what either gains alone. It lacks the later changes to pulls, to broken promises and to the share of unproved questions.
 
-They ran in turn on seeds 444531 to 444533, which were drawn for this. The [performance page](../../docs/performance.md#the-herd-under-strain) has the machine and the commands.
+They ran in turn on seeds 444531 to 444533, which were drawn for this. [Another entry](figures-of-earlier-releases.md#the-herd-under-strain) has the machine and the commands.
 The old commit was built with the lab's change of 41c709b4, so in both the generators go before the servers, and `caches_starved` is reported.
 Old deltas were 1.9 to 2.2 kB. New ones are 105 to 109 bytes longer, which raises their floors.
 

@@ -1,7 +1,7 @@
 # The new download on real sockets
 
 The scheduler of blocks and the fair port were tuned in the simulation, and first met real sockets on an idle machine at 2440692.
-The old side was 0.2's product under the same lab. `docs/performance.md` has the table; the seeds were 41870 to 41872.
+The old side was 0.2's product under the same lab. The seeds were 41870 to 41872.
 
 ## What the simulation foretold
 
