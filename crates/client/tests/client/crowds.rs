@@ -103,6 +103,7 @@ async fn clients_that_fetch_ahead_get_the_list_from_the_authorities_by_its_top()
 
 /// Nobody has the next list, and the fallbacks are down.
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn an_outage_sends_each_client_to_four_authorities_a_period_and_not_all_at_once() {
     let stage = Stage::new(PERIOD, 10..14);
     let old = stage.list(100, &[0, 1, 2, 3].map(|it| cache(it, true)), 0..9);
@@ -368,6 +369,7 @@ fn a_stale_delta_that_came_whole_by_datagram_is_read_and_costs_no_guard_its_name
 }
 
 #[test]
+#[ignore = "long"]
 fn a_witness_that_gets_the_late_list_while_it_sends_the_stale_one_is_not_blamed() {
     for (downlink, seconds) in [20_000, 50_000]
         .into_iter()

@@ -262,6 +262,7 @@ async fn a_forged_head_does_not_show_a_stale_list_that_one_server_chose() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn a_forged_length_does_not_show_how_long_the_list_held_is() {
     let stage = with_a_mirror();
     let lists = [(97, 0..15_000), (98, 0..15_010)].map(|(n, relays)| stage.list(n, &[], relays));

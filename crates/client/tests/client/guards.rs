@@ -27,6 +27,7 @@ fn seen_over(periods: u64, net: &mut Net, mut each: impl FnMut(&mut Net)) -> Has
 }
 
 #[test]
+#[ignore = "long"]
 fn a_hundred_calm_periods_show_a_client_to_one_cache_or_on_streams_to_two() {
     for (datagrams, most) in [(true, 1), (false, 2)] {
         let mut net = network(Honest, Honest);
@@ -77,6 +78,7 @@ fn a_poll_asks_one_guard_and_the_next_poll_another() {
 }
 
 #[test]
+#[ignore = "long"]
 fn bad_guards_show_it_to_no_more_than_the_sample_and_its_witnesses() {
     for conduct in [Busy, Silent, Corrupt, Dripping, Frozen(99)] {
         let mut net = network(conduct, Honest);

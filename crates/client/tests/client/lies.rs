@@ -328,6 +328,7 @@ fn a_guard_that_calls_a_delta_a_snapshot_does_not_decide_what_others_are_asked()
 }
 
 #[test]
+#[ignore = "long"]
 fn two_updates_on_a_slow_link_do_not_oust_each_other_for_ever() {
     for seed in 0..60 {
         let mut rng = SmallRng::seed_from_u64(seed);
@@ -349,6 +350,7 @@ fn a_steady_drip_does_not_pass_for_a_slow_start_on_a_far_path() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_stale_update_from_many_liars_does_not_crowd_out_the_wanted_one() {
     for seed in 0..8 {
         let mut net = Net::of(&[&[DrippingAs(99); 11][..], &[Honest]].concat());

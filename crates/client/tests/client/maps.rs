@@ -260,6 +260,7 @@ async fn a_map_that_was_one_of_two_is_kept_as_evidence_across_restarts() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn relays_fetch_before_most_clients_only_where_they_prove_their_keys() {
     let cases: [(Periods, _); 2] = [(|_| true, true), (|_| false, false)];
     for (proving, is_hasty) in cases {

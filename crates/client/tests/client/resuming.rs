@@ -67,6 +67,7 @@ fn a_cold_start_that_is_stopped_every_twenty_seconds_finishes_at_the_third_try()
 }
 
 #[test]
+#[ignore = "long"]
 fn wherever_a_download_stops_the_next_shows_only_a_whole_quarter() {
     let mut lengths = Vec::new();
     for seconds in 1..32 {

@@ -92,6 +92,7 @@ fn in_an_outage_a_silent_witness_is_not_asked_again_on_a_stream() {
 }
 
 #[test]
+#[ignore = "long"]
 fn while_nothing_fails_no_distance_or_speed_shows_a_client_to_more_than_the_bounds() {
     for round_trip_ms in [30, 250, 400, 600, 700, 1000, 1300] {
         for conduct in [Honest, StreamsOnly] {

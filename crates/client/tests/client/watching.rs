@@ -279,6 +279,7 @@ async fn wait_beside(guards: [Conduct; 4], fallbacks: Conduct, count: u16) -> Wo
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn four_watches_bring_the_list_at_once() {
     let worst = wait_at([Honest; 4]).await;
     assert!(

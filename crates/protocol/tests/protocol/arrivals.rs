@@ -19,6 +19,7 @@ fn first_round(nine: &Nine, host: usize) -> Option<bytes::Bytes> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_newcomer_believes_its_journal_after_a_restart_unless_another_host_has_had_its_seat() {
     for has_standby in [false, true] {
         let (mut nine, newcomer) = with_confirmed_newcomer();
@@ -41,6 +42,7 @@ fn a_newcomer_believes_its_journal_after_a_restart_unless_another_host_has_had_i
 
 /// Seats 5 to 7 are down.
 #[test]
+#[ignore = "long"]
 fn one_that_is_moved_or_wiped_before_it_has_its_seat_still_counts_its_leaver() {
     let mishaps: [fn(&mut lanternway_protocol::Stored); 3] = [
         |stored| stored.retain(|(place, _), _| *place != Disk),

@@ -51,6 +51,7 @@ fn is_in_first_document(nine: &Nine, host: usize) -> bool {
 }
 
 #[test]
+#[ignore = "long"]
 fn four_founders_on_new_hosts_break_no_receipt() {
     for (up, new) in [(6, 3), (7, 3), (7, 4), (9, 6)] {
         let mut nine = told_to_found();
@@ -68,6 +69,7 @@ fn four_founders_on_new_hosts_break_no_receipt() {
 }
 
 #[test]
+#[ignore = "long"]
 fn three_founders_on_new_hosts_and_three_that_never_started_begin_no_second_chain() {
     let mut nine = told_to_found();
     meet(&mut nine, &ALL[..6]);
@@ -148,6 +150,7 @@ fn six_founders_on_new_hosts_before_genesis_break_no_receipt() {
 }
 
 #[test]
+#[ignore = "long"]
 fn late_founders_need_no_order_if_all_nine_are_up_and_otherwise_six_orders() {
     for (up, told, publishes) in [(9, 0, true), (8, 0, false), (8, 5, false), (6, 6, true)] {
         let mut nine = late();

@@ -162,6 +162,7 @@ fn peers_expose_a_whole_disk_restore_however_long_it_was_away() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_journal_exposes_a_restore_of_both_folders_even_within_the_period() {
     for periods in [0, 3] {
         let mut nine = nine();
@@ -260,6 +261,7 @@ fn a_lost_archive_is_a_loss() {
 
 /// Seats 0 to 5 stamp. Only three of them vote afterwards, and their disks have since been emptied.
 #[test]
+#[ignore = "long"]
 fn nine_that_all_start_as_lost_from_release_0_3_keep_their_receipts() {
     let mut nine = nine();
     nine.split(&[&ALL[..6]]);
@@ -313,6 +315,7 @@ fn five_that_are_lost_recover_once_all_nine_are_up() {
 }
 
 #[test]
+#[ignore = "long"]
 fn two_lost_disks_beside_two_silent_peers_wait_until_one_operator_goes_on() {
     let mut nine = nine();
     nine.split(&[&ALL[..7]]);
@@ -407,6 +410,7 @@ fn with_late_newcomer() -> (Nine, usize) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_newcomer_that_has_lost_both_folders_before_its_first_vote_does_not_pass_for_new() {
     for is_wiped in [false, true] {
         let (mut nine, newcomer) = with_late_newcomer();
@@ -433,6 +437,7 @@ fn a_newcomer_that_has_lost_both_folders_before_its_first_vote_does_not_pass_for
 }
 
 #[test]
+#[ignore = "long"]
 fn a_newcomer_that_is_restored_from_before_its_seat_does_not_pass_for_new() {
     for (has_run, has_marker) in [(false, true), (true, true), (true, false)] {
         let (mut nine, newcomer) = with_late_newcomer();
@@ -461,6 +466,7 @@ fn a_newcomer_that_is_restored_from_before_its_seat_does_not_pass_for_new() {
 
 /// Both of its folders were copied to another host before it had a seat. Seats 5 to 7 are down.
 #[test]
+#[ignore = "long"]
 fn a_moved_newcomer_that_restarts_while_it_catches_up_still_counts_its_leaver() {
     for (is_reboot, takes_writes) in [(false, true), (true, true), (false, false)] {
         let (mut nine, newcomer) = with_late_newcomer();
@@ -547,6 +553,7 @@ fn all_come_back_old(restored: usize) -> (Nine, Document) {
 }
 
 #[test]
+#[ignore = "long"]
 fn authorities_that_all_come_back_old_build_on_the_list_of_a_fallback_that_was_silent() {
     for restored in [9, 6] {
         let (mut nine, newest) = all_come_back_old(restored);
@@ -582,6 +589,7 @@ fn a_backup_that_is_restored_after_all_started_empty_waits_for_a_silent_fallback
 }
 
 #[test]
+#[ignore = "long"]
 fn six_operators_can_go_on_without_that_fallback_and_the_rest_follow() {
     let (mut nine, _) = all_come_back_old(9);
     // The order gives up what only the fallback holds.

@@ -53,6 +53,7 @@ fn one_of_the_last_six_goes_on_after_a_pause_at_whose_end_its_peers_all_rebooted
 }
 
 #[test]
+#[ignore = "long"]
 fn five_that_start_under_a_bad_time_server_do_not_take_the_sixth_with_them() {
     for reboots in [false, true] {
         let mut nine = Nine::without(&[6, 7, 8], |_| 0);

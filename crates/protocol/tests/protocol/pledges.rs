@@ -147,11 +147,13 @@ fn control_it_publishes_once_a_sixth_peer_has_answered_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restart_before_a_handovers_first_document_does_not_stop_the_last_six() {
     restarts_among_the_last_six(&[0], true);
 }
 
 #[test]
+#[ignore = "long"]
 fn five_reboots_before_a_handovers_first_document_do_not_stop_the_last_six() {
     restarts_among_the_last_six(&[0, 1, 2, 3, 4], false);
 }

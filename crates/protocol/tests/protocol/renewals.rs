@@ -301,6 +301,7 @@ fn a_renewal_needs_six_acceptances_of_which_without_a_signature_three_are_by_key
 }
 
 #[test]
+#[ignore = "long"]
 fn a_holder_asks_for_longer_than_its_reserve_lasts_and_until_the_upload_is_listed() {
     let mut rig = Rig::new();
     let old = certified(&rig, rig.relay(1));

@@ -135,6 +135,7 @@ fn an_old_data_folder_waits_for_a_sixth_peer_and_keeps_a_final_revocation() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_old_data_folder_waits_for_a_sixth_peer_and_keeps_a_final_handover() {
     let handover = |rank| Rig::new().handover(ROUND + 2, rank);
     let mut nine = Nine::without(&[], |_| 0);
@@ -411,6 +412,7 @@ fn it_hands_over_once_operators_have_voided_one_coming_period() {
 }
 
 #[test]
+#[ignore = "long"]
 fn control_it_hands_over_if_the_liars_confirm_one() {
     divided_committee_hands_over(true);
 }

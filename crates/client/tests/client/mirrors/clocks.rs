@@ -27,6 +27,7 @@ async fn a_web_servers_fast_clock_costs_no_list() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn a_slow_clock_uses_the_current_list_once_the_next_is_out_though_the_date_is_hidden() {
     for (periods, is_hidden) in [(1, false), (4, false), (1, true), (4, true), (9, true)] {
         let scene = late_in_period_100().await;

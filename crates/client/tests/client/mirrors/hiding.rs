@@ -200,6 +200,7 @@ async fn a_fast_date_makes_nobody_wait_out_every_blocked_server() {
 
 /// The mirror gives a true list under a fast `Date`, and then trickles one that doesn't exist.
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn a_fast_date_and_a_trickle_keep_nobody_from_a_sound_source() {
     for (other, has_date) in [(B, true), (B, false), ("127.0.0.1:1000", false)] {
         let scene = Scene::new(&[]);

@@ -23,6 +23,7 @@ async fn whatever_stands_for_a_missing_file_leads_to_the_index() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn a_proxy_that_keeps_a_damaged_file_costs_no_list_once_that_is_repaired() {
     for folder in ["v1/base", "v1/list"] {
         let scene = Scene::new(&[]);

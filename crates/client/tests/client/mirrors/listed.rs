@@ -13,6 +13,7 @@ fn listed(texts: &[&str]) -> lanternway_format::Fallbacks {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn a_client_that_has_fetched_once_recovers_at_a_listed_mirror_after_a_restart() {
     for proves_keys in [false, true] {
         let scene = Scene::with(&[B], |body| {

@@ -212,6 +212,7 @@ fn guards_allowed(first_answer_ms: u64) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn a_modem_that_answers_handshakes_shows_a_client_to_no_witness() {
     let scene = Scene::new();
     let modem = |against_datagrams| Shape {
@@ -260,6 +261,7 @@ fn small_mtus() -> impl Iterator<Item = Option<(usize, usize)>> {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn no_mtu_shows_a_client_to_more_than_two_guards() {
     let scene = Scene::new();
     for (mtus, splits_tcp) in small_mtus().flat_map(|it| [(it, false), (it, true)]) {

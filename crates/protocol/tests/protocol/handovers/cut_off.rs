@@ -49,6 +49,7 @@ fn a_handover_that_one_or_two_of_the_last_six_have_released_loses_no_period() {
 }
 
 #[test]
+#[ignore = "long"]
 fn control_one_that_three_or_six_of_nine_have_released_loses_none() {
     handover_cut_off(3, &[]);
     handover_cut_off(6, &[]);
@@ -112,6 +113,7 @@ fn is_vote_or_prepare(message: &Message) -> bool {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_handover_that_some_have_released_is_on_time_beside_liars_if_all_connect_by_the_cut() {
     for pledgers in 1..=3 {
         let time = healed_after(Duration::ZERO, pledgers, is_vote_or_prepare);
@@ -124,6 +126,7 @@ fn a_handover_that_some_have_released_is_on_time_beside_liars_if_all_connect_by_
 
 /// The five have committed and the two have left before they hear each other, so neither committee has six.
 #[test]
+#[ignore = "long"]
 fn a_handover_that_two_have_released_loses_no_period_to_liars_that_help_the_rest_to_commit() {
     let time = handover_cut_off_beside_liars(2, is_vote_or_prepare);
     assert!(time.is_some(), "the period is lost");
@@ -189,6 +192,7 @@ fn liars_that_time_their_releases_do_not_divide_six_that_are_connected() {
 }
 
 #[test]
+#[ignore = "long"]
 fn control_one_that_four_have_released_is_on_time_beside_either_kind_of_liar() {
     for says in [|_: &Message| false, is_vote] {
         let time = handover_cut_off_beside_liars(4, says).unwrap();

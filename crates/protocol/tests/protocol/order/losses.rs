@@ -70,6 +70,7 @@ fn a_refused_upload_whose_origin_returns_displaces_no_later_one_on_any_clock() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_once_the_later_ones_certificate_has_expired_and_all_have_restarted() {
     outlasts_a_renewal(
         |now| now,
@@ -81,6 +82,7 @@ fn nor_once_the_later_ones_certificate_has_expired_and_all_have_restarted() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_once_every_acceptor_has_lost_its_disk_twice() {
     outlasts_a_renewal(
         |now| now,

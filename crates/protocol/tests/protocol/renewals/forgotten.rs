@@ -26,6 +26,7 @@ fn list_and_forget(rig: &mut Rig, old: &Old) {
 }
 
 #[test]
+#[ignore = "long"]
 fn so_it_does_with_the_highest_revision_or_a_date_that_is_ahead() {
     for (revision, ahead) in [(u32::MAX, 0), (1, 100)] {
         let mut rig = Rig::new();

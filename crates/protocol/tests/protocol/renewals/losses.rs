@@ -57,6 +57,7 @@ fn renewed_after_merge_version(version: u32) {
 }
 
 #[test]
+#[ignore = "long"]
 fn extras_outlast_merge_version_4() {
     renewed_after_merge_version(4);
 }

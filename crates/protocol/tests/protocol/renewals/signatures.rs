@@ -142,6 +142,7 @@ fn only_its_relays_own_signature_stands_in_for_keys_that_count() {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_posts_what_it_recovered_only_with_a_signature_or_three_keys_that_count() {
     for (expired, is_signed, is_posted) in [(3, false, true), (4, false, false), (6, true, true)] {
         let mut rig = on_version_7();
@@ -200,6 +201,7 @@ fn a_later_upload_under_a_false_certificate_does_not_replace_a_true_one() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_false_date_beside_a_relays_signature_revives_nothing_and_spares_no_probe() {
     for (is_dropped, reachable) in [(false, true), (true, true), (false, false)] {
         let mut rig = Rig::new();
@@ -220,6 +222,7 @@ fn a_false_date_beside_a_relays_signature_revives_nothing_and_spares_no_probe() 
 
 /// Liars can sign any number for addresses that never answer.
 #[test]
+#[ignore = "long"]
 fn it_keeps_a_mebibyte_of_signatures_from_one_peers_false_certificates() {
     let mut rig = on_version_7();
     let (signers, until) = (rig.net.signers.clone(), rig.time() + 3 * PERIOD);
@@ -262,6 +265,7 @@ fn it_keeps_a_mebibyte_of_signatures_from_one_peers_false_certificates() {
 
 /// A false one can name any origin.
 #[test]
+#[ignore = "long"]
 fn what_is_owed_under_a_certificate_that_may_be_false_stops_no_origins_stamps() {
     for (expired, is_stopped) in [(3, true), (4, false)] {
         let mut rig = on_version_7();

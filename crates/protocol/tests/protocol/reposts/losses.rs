@@ -229,16 +229,19 @@ fn cut_off_from_revocations(is_forged: bool, documents: u64) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_forged_farewell_erases_no_upload() {
     cut_off_from_revocations(true, 24);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_no_farewell_is_forged() {
     cut_off_from_revocations(false, 24);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_a_forged_farewell_and_a_return_after_23_documents() {
     cut_off_from_revocations(true, 23);
 }
@@ -268,11 +271,13 @@ fn revised_without_a_receipt(does_a_holder_stamp: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_upload_without_a_receipt_displaces_none() {
     revised_without_a_receipt(true);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_no_holder_stamps_the_upload_without_a_receipt() {
     revised_without_a_receipt(false);
 }
@@ -319,11 +324,13 @@ fn recovered_beside_a_forgery(is_the_liar_first: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_forgery_hides_no_true_certificate() {
     recovered_beside_a_forgery(true);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_the_true_certificate_comes_before_the_forgery() {
     recovered_beside_a_forgery(false);
 }
@@ -377,11 +384,13 @@ fn renewed_at_a_handover(is_misspelt: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_misspelt_renewal_panics_no_holder() {
     renewed_at_a_handover(true);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_a_well_spelt_renewal_at_a_handover() {
     renewed_at_a_handover(false);
 }

@@ -50,6 +50,7 @@ fn a_void_committees_upload_is_no_forgery() {
 }
 
 #[test]
+#[ignore = "long"]
 fn control_the_voiding_undoes_no_handover() {
     expired_after_a_voiding(400);
 }

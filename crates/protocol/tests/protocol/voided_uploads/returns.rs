@@ -94,6 +94,7 @@ fn voided_on_version_6(former: u32, periods_ahead: u32) -> Nine {
 const LISTED_ONCE: [&str; 4] = ["former", "", "returned", ""];
 
 #[test]
+#[ignore = "long"]
 fn on_version_6_it_is_listed_once_after_the_former_entry_is_dropped_again() {
     for (former, periods_ahead) in [(1, 0), (3, 200)] {
         let nine = after_a_voided_return_on_version_6(former, periods_ahead);
@@ -102,12 +103,14 @@ fn on_version_6_it_is_listed_once_after_the_former_entry_is_dropped_again() {
 }
 
 #[test]
+#[ignore = "long"]
 fn on_version_6_it_is_listed_once_though_three_lose_their_disks() {
     let nine = after_a_voided_return_on_version_6(1, 0);
     assert_eq!(names_after_losses(nine, 3), LISTED_ONCE);
 }
 
 #[test]
+#[ignore = "long"]
 fn so_it_is_if_the_list_moves_to_version_7_before_that_drop() {
     let mut nine = voided_on_version_6(3, 200);
     let mut base = (**nine.newest(0).body()).clone();

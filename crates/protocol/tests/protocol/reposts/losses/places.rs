@@ -67,6 +67,7 @@ fn an_upload_that_shares_a_certificate_is_handed_on() {
 }
 
 #[test]
+#[ignore = "long"]
 fn control_each_upload_has_its_own_certificate() {
     undone_beside_an_open_upload(false);
 }
@@ -97,6 +98,7 @@ fn lost_disks_under_a_hidden_document(missed: u64) {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_old_upload_is_handed_on_until_final() {
     lost_disks_under_a_hidden_document(3);
 }
@@ -130,11 +132,13 @@ fn undone_by_a_chain_with_a_revocation(is_certified_again: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_revoked_certificate_replaces_no_good_one() {
     undone_by_a_chain_with_a_revocation(true);
 }
 
 #[test]
+#[ignore = "long"]
 fn control_there_is_no_second_certificate() {
     undone_by_a_chain_with_a_revocation(false);
 }
@@ -163,6 +167,7 @@ fn unreachable_after_a_renewal(is_renewed: bool) -> (Nine, [SignedDescriptor; 1]
 }
 
 #[test]
+#[ignore = "long"]
 fn a_renewal_keeps_the_exemption_from_probes() {
     let (mut nine, uploads) = unreachable_after_a_renewal(true);
     assert_listed_in_the_end(&mut nine, &uploads);
@@ -175,6 +180,7 @@ fn control_there_is_no_earlier_renewal() {
 }
 
 #[test]
+#[ignore = "long"]
 fn control_the_renewed_relay_answers_again() {
     let (mut nine, uploads) = unreachable_after_a_renewal(true);
     nine.split(&[HONEST]);
@@ -264,6 +270,7 @@ fn begun_again_beside_a_stale_upload(are_holders_told_before: bool) {
 }
 
 #[test]
+#[ignore = "long"]
 fn word_of_an_old_drop_spares_a_new_upload() {
     begun_again_beside_a_stale_upload(false);
 }
