@@ -48,3 +48,30 @@ It also lost 372 more receipts, when all nine disks were emptied at once, and th
 
 An older script showed that [lost disks forgot acceptances](lost-disks-forgot-acceptances.md). Its set-up fails on 0.5.1, where an upload that it means to strand gets through, and it passed on 3bc9fdb3.
 `a_certificate_that_its_origin_keeps_displaces_no_later_upload_after_three_lost_disks` plays the same steps in virtual time. It is stricter, since it asserts that only the origin holds the certificate, and it judges three lists.
+
+## After the last fixes
+
+These ran on the release build of 1bbd4d84, whose product code is the release's, on sixteen cores and fresh seeds. **No record had lost data or a wrong answer** within the promised faults.
+
+| Run | Judged | Verdict |
+|---|---|---|
+| `keys`, seeds 915324 to 915327 | 2,259 receipts: 259 for void periods, 181 listed late, and 401 by keys that revoke | Every check passed |
+| `caches`, seed 915324 | 541 empty starts, of which the slowest opened in 14.9 s; 470 fetches; a cap | Every check passed |
+| `streams`, seeds 915324 to 915326 | 1,683 fetches, 527 kills, and 42 resumed downloads | Every check passed. All 1,314 without `--from` got the list. Of 369 with it, 117 failed by the known issue, 114 of them without a key |
+| `overloaded-caches`, seed 915324 | 64,000 clients | Every check passed, and nobody gave up. The p99 was 13 s warm and 20 s cold |
+| The earlier check, seed 915324 | 723 faults, 205 lists owed, 48,814 receipts and 20,825 fetches | 5 of 11 runs failed, all for 30 late or missing lists. 132 receipts were lost with six or more disks at once, which is a proven limit |
+| Two liars beside a vacant seat, drawn from 6324 to 6333 | Ten runs | Nine passed, and one failed `recovery` |
+| Drawn faults, from 6344 to 6347 | 33 lists due, 21,385 receipts | Three passed, and one failed `recovery` |
+
+Those two rows leave out a first try of nine of the seeds, which by mistake all shared eight cores. Each of them missed deadlines, and passed the other four promises.
+
+Both failures of `recovery` are the wait after a lost disk, by the logs: one lasted its 10 s, and in the other only five honest peers were left.
+The authority had lost its disk just after it voted, and sent that vote again from its journal. The checker takes any vote for the end of a loss, so it is too strict there. That isn't mended, and seeds 6332 and 6345 show it.
+
+In both runs of the overloaded caches, one reply among 16,000 clients was refused as wrong in a period without a bad cache, while three caches were killed. We didn't trace that.
+
+While no server failed, at most 14 servers saw a new client behind trickles, 12 on a slow line, 11 behind a policer and 9 behind cut flows.
+
+In each of the 23 late lists without liars, one of the last six had lost its disk or rebooted. The three that "no limit covers" are such waits, by the logs. Of the seven with liars, six follow a reboot or a return by their plans, and one a newcomer that waited for a sixth peer.
+
+Errands, maps, mirrors, the archive and the bindings had no run of their own here, and [the list](../../checker/promises.md) says which promises only the product's own tests check.
