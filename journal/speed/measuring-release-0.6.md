@@ -27,6 +27,19 @@ The ordinary hour has only about 33 cold clients, so their p99 is their slowest,
 
 **A cold start on simple paths is slower than in 0.5.1 on every seed,** by 27 to 40%, though the median is within 11%. Deleting the four rules had gained on it in simulation, and these runs show no such gain. I didn't trace it. Where a third of the caches fail, a cold client also makes 26 to 28 requests in place of 16 to 18.
 
+**The lab of 0.5.1 has the true paths too,** though the comparison above was made in the belief that it didn't. So f84debaa and edf5acb2 then ran in turn on those, each with its own lab. The checker passed every run, and none was void.
+
+| Load | Seeds | 0.5.1 | 0.6 |
+|---|---|---|---|
+| `default --shrink 2`, warm | 80511 to 80515 | 0.768, 0.744, 0.712, 0.728, 0.728 | 0.752, 0.728, 0.688, 0.704, 0.704 |
+| Cold | | 2.08, 2.00, 1.87, 2.02, 1.78 | 1.89, 1.73, 1.74, 1.89, 1.81 |
+| The median cold client | | 1.23, 1.20, 1.12, 1.25, 1.14 | 1.33, 1.26, 1.14, 1.31, 1.20 |
+| `third-fails-behind --shrink 8`, warm | 80521 to 80523 | 6.21, 7.10, 5.82 | 5.63, 6.40, 4.74 |
+| Cold | | 10.6, 11.0, 10.6 | 9.60, 9.73, 9.73 |
+| MB that the authorities sent, beside about 500 from caches | | 13.7, 13.8, 10.5 | 1.0, 1.4, 0.6 |
+
+The whole calm run, generators included, took 13% more processor time with 0.6.
+
 These ran once, on seed 70610, before the download's last changes.
 
 | Load | p99 | Floors |
