@@ -1154,3 +1154,4 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [What still fails on thin links](bugs/what-still-fails-on-thin-links.md).
 - [A test took the second list for the first](bugs/a-test-took-the-second-list-for-the-first.md).
 - [Release 0.6, checked from outside](bugs/release-0.6-checked-from-outside.md).
+- [A test expected every relay to regain its flag](bugs/a-test-expected-every-relay-to-regain-its-flag.md).

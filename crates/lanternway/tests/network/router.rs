@@ -366,8 +366,21 @@ fn guards_that_were_never_contacted_are_used_again_after_the_list_has_dropped_ev
     for (address, agent) in &mut net.agents {
         *agent = start_agent(net.folder.path(), *address);
     }
-    await_some("the same guards", || guards().filter(|it| *it == drawn));
-    assert_eq!(net.carry(), drawn[0]);
+    // One that came back a period after most is up less than the median, and for that has lost its flag.
+    let first = await_some("the same guards", || {
+        let directory = client.directory().ok()?;
+        let relays = Vec::from_iter(directory.relays().ok()?);
+        let has_flag = |address: &SocketAddr| {
+            let mut there = relays.iter().filter(|it| it.address() == Some(*address));
+            there.any(|it| it.flags.contains(Flags::GUARD))
+        };
+        let due = Vec::from_iter(drawn.iter().copied().filter(has_flag));
+        let used = Vec::from_iter(directory.guards().ok()?.flat_map(|it| it.address()));
+        (relays.len() == RELAYS && used.len() == 3 && used.starts_with(&due)).then(|| used[0])
+    });
+    // A new map may have come in between.
+    let carrier = net.carry();
+    assert!(carrier == first || carrier == guards().unwrap()[0]);
 }
 
 #[test]
