@@ -356,6 +356,8 @@ fn guards_that_were_never_contacted_are_used_again_after_the_list_has_dropped_ev
         agent.terminate();
         await_some("the agent to stop", || agent.exit_status());
     }
+    let stored = net.folder.path().join("state/guard-addresses");
+    let all_drawn = fs::read(&stored).unwrap();
     let mut period = client.newest_period();
     let has_relays = |it: Directory| it.document().unwrap().entries().relays().next().is_some();
     while has_relays(await_some("a map", || client.directory().ok())) {
@@ -366,8 +368,8 @@ fn guards_that_were_never_contacted_are_used_again_after_the_list_has_dropped_ev
     for (address, agent) in &mut net.agents {
         *agent = start_agent(net.folder.path(), *address);
     }
-    // One that came back a period after most is up less than the median, and for that has lost its flag.
-    let first = await_some("the same guards", || {
+    // One that was away a period longer than most is up less than the median, and for that has lost its flag.
+    let first_guard = || {
         let directory = client.directory().ok()?;
         let relays = Vec::from_iter(directory.relays().ok()?);
         let has_flag = |address: &SocketAddr| {
@@ -377,10 +379,11 @@ fn guards_that_were_never_contacted_are_used_again_after_the_list_has_dropped_ev
         let due = Vec::from_iter(drawn.iter().copied().filter(has_flag));
         let used = Vec::from_iter(directory.guards().ok()?.flat_map(|it| it.address()));
         (relays.len() == RELAYS && used.len() == 3 && used.starts_with(&due)).then(|| used[0])
-    });
+    };
+    let (first, carrier) = (await_some("the same guards", first_guard), net.carry());
     // A new map may have come in between.
-    let carrier = net.carry();
-    assert!(carrier == first || carrier == guards().unwrap()[0]);
+    assert!(carrier == first || Some(carrier) == first_guard());
+    assert_eq!(fs::read(&stored).unwrap(), all_drawn, "it drew a guard");
 }
 
 #[test]
