@@ -94,7 +94,7 @@ fn seeds() -> Vec<Vec<u8>> {
         question: Vec::new(),
         bytes_per_s: 100_000,
         later_bytes: 0,
-        round_trip_ms: 0,
+        reserved: 0,
         status_now: false,
         status_after: true,
         runs: vec![Run {

@@ -81,7 +81,7 @@ pub(crate) async fn ask_noting(
         let failure = answer.map(|bytes| {
             let told = ToldTime::verify(&bytes, trust, seat, &nonce, live_in);
             told.inspect(|it| times.add(seat, *it));
-            let in_use = ToldTime::unverified_in_use(&bytes, trust.network()).unwrap_or_default();
+            let in_use = ToldTime::unverified_in_use(&bytes).unwrap_or_default();
             match told {
                 Some(_) => UploadError::Untimed { in_use },
                 None => UploadError::UnknownSigner { in_use },

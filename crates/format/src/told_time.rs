@@ -1,6 +1,6 @@
 //! The authorities' time, from their signed answers.
 //!
-//! It is asked for as a [`Testimony`] is, with a marked nonce. So any authority passes the question on as it is, and
+//! It is asked for as a [`Testimony`](crate::Testimony) is, with a marked nonce. So any authority passes the question on as it is, and
 //! nobody on the way can turn it into one that is answered by a bare clock.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, Digest, Network, Period, Purpose, Schedule, Seat, Signer, Testimony, Timestamp,
-    Trust, binary, revision,
+    Committee, Digest, Network, Period, Purpose, Schedule, Seat, Signer, Timestamp, Trust, binary,
+    revision,
     testimony::{Said, Signed},
 };
 
@@ -51,7 +51,7 @@ impl ToldTime {
         Signed::seal(self, network, signer, nonce)
     }
 
-    /// Reads an answer, as [`Testimony::verify`] does. An authority of release 0.5.1 answers with a testimony.
+    /// Reads an answer, as [`Testimony::verify`](crate::Testimony::verify) does.
     pub fn verify(
         bytes: &[u8],
         trust: &Trust,
@@ -59,27 +59,14 @@ impl ToldTime {
         nonce: &Digest,
         live_in: Period,
     ) -> Option<Self> {
-        let told = Signed::open(bytes, trust, seat, nonce, live_in).or_else(|| {
-            let testimony = Testimony::verify(bytes, trust, seat, nonce, live_in)?;
-            Some(Self::of(&testimony, trust.network()))
-        });
+        let told = Signed::<Self>::open(bytes, trust, seat, nonce, live_in);
         // The key's life bounds the time, and this the rest, so that no answer uses up a relay's revisions.
         told.filter(|it| u64::from(it.lead_s) <= revision::MAX_LEAD.as_secs())
     }
 
     /// The period that an answer names, whoever has signed it. A newcomer is known only from that list.
-    pub fn unverified_in_use(bytes: &[u8], network: &Network) -> Option<Period> {
-        let told = binary::open::<Signed<Self>>(bytes).map(|it| it.said);
-        let earlier = |_| binary::open::<Signed<_>>(bytes).map(|it| Self::of(&it.said, network));
-        Some(told.or_else(earlier).ok()?.in_use)
-    }
-
-    fn of(testimony: &Testimony, network: &Network) -> Self {
-        Self {
-            time: testimony.clock(),
-            lead_s: revision::lead(network).as_secs() as u32,
-            in_use: testimony.in_use.map_or(Period(0), |it| it.period),
-        }
+    pub fn unverified_in_use(bytes: &[u8]) -> Option<Period> {
+        Some(binary::open::<Signed<Self>>(bytes).ok()?.said.in_use)
     }
 }
 

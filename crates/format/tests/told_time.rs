@@ -39,12 +39,12 @@ fn an_answer_counts_only_for_its_seat_and_its_question() {
     assert_eq!(read(&answer, 3, &nonce), Some(TOLD));
     assert_eq!(read(&answer, 4, &nonce), None);
     assert_eq!(read(&answer, 3, &ToldTime::nonce([2; 32])), None);
-    let in_use = ToldTime::unverified_in_use(&answer, &net.network);
+    let in_use = ToldTime::unverified_in_use(&answer);
     assert_eq!(in_use, Some(Period(1)));
 }
 
 #[test]
-fn a_testimony_of_release_0_5_1_tells_the_time_with_the_askers_lead() {
+fn a_testimony_tells_no_time() {
     let (net, nonce) = (network(), ToldTime::nonce([1; 32]));
     let list = net.sign(net.body(Period(1), None, Vec::new())).id();
     let testimony = Testimony {
@@ -53,14 +53,7 @@ fn a_testimony_of_release_0_5_1_tells_the_time_with_the_askers_lead() {
         in_use: Some(list),
     };
     let answer = testimony.sign(&net.network, &net.signers[0], &nonce);
-    let told = ToldTime {
-        time: Timestamp::from_secs(NOW_S),
-        lead_s: 366 * 86_400,
-        ..TOLD
-    };
-    assert_eq!(read(&answer, 0, &nonce), Some(told));
-    let in_use = ToldTime::unverified_in_use(&answer, &net.network);
-    assert_eq!(in_use, Some(Period(1)));
+    assert_eq!(read(&answer, 0, &nonce), None);
 }
 
 #[test]

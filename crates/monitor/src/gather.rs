@@ -213,7 +213,7 @@ fn outlook(
         quorum: committee.quorum(),
         is_cut_off: mesh.out_of_touch() >= committee.quorum(),
         is_behind: reports.filter(|it| it.newest > newest).count() > committee.liars(),
-        blind_ms: Some(lifetimes::blind_time(schedule).as_millis() as i64),
+        blind_ms: lifetimes::blind_time(schedule).as_millis() as i64,
     }
 }
 

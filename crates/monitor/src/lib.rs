@@ -283,7 +283,7 @@ impl Monitor {
         let clock_jumped = self.state.record().clock_jump_ms.is_some();
         let reboot = match reboot.advice(outlook, unfit_file, clock_jumped) {
             // On a line of its own, so that the advice ends with its time.
-            Ok(advice) => [Some(advice), outlook.and_then(|it| it.blind_spot(now))]
+            Ok(advice) => [Some(advice), outlook.map(|it| it.blind_spot(now))]
                 .into_iter()
                 .flatten()
                 .collect::<Vec<_>>()

@@ -35,9 +35,8 @@ pub struct Outlook {
     pub is_cut_off: bool,
     /// Whether more peers than can lie say that they have a newer document.
     pub is_behind: bool,
-    /// A link that broke within so many milliseconds before `now` may still count. Release 0.5.1 doesn't say.
-    #[serde(default)]
-    pub blind_ms: Option<i64>,
+    /// A link that broke within so many milliseconds before `now` may still count.
+    pub blind_ms: i64,
 }
 
 /// A list that clients are to switch to.
@@ -84,12 +83,9 @@ impl Outlook {
     }
 
     /// What an answer that rests on this, and is given at `now`, can't have seen.
-    pub(super) fn blind_spot(&self, now: Timestamp) -> Option<String> {
-        let blind = Span(
-            self.blind_ms?
-                .saturating_add(Span::between(self.now, now).0),
-        );
-        Some(format!("a fault of the last {blind} may not show yet"))
+    pub(super) fn blind_spot(&self, now: Timestamp) -> String {
+        let blind = Span(self.blind_ms.saturating_add(Span::between(self.now, now).0));
+        format!("a fault of the last {blind} may not show yet")
     }
 
     /// Whether there may be documents that the reporter lacks.

@@ -40,8 +40,7 @@ pub struct Status {
     pub newest: Period,
     /// How many relays that lists.
     pub relays: usize,
-    /// What that gives clients. Release 0.5 doesn't say.
-    #[serde(default)]
+    /// What that gives clients, if it has a document.
     pub list: Option<Census>,
     /// The merge version of the round after that document, unless an order sets another.
     pub merge_version: u32,
@@ -100,9 +99,10 @@ impl Status {
 
     /// Whether to reboot the authority now, given what the network has to spare.
     pub fn reboot_advice(&self) -> String {
-        match (self.may_reboot(), self.outlook.blind_spot(self.outlook.now)) {
-            (Ok(advice), Some(blind_spot)) => format!("{advice} ({blind_spot})"),
-            (advice, _) => advice.unwrap_or_else(|it| it.to_string()),
+        let blind_spot = self.outlook.blind_spot(self.outlook.now);
+        match self.may_reboot() {
+            Ok(advice) => format!("{advice} ({blind_spot})"),
+            Err(doubt) => doubt.to_string(),
         }
     }
 
@@ -205,8 +205,7 @@ pub struct Peer {
     pub key_until: Option<Timestamp>,
     /// Whether that is near enough to act on.
     pub key_due: bool,
-    /// When its identity key last certified a signing key. Release 0.5.1 doesn't say.
-    #[serde(default)]
+    /// When its identity key last certified a signing key.
     pub identity_proved_at: Option<Timestamp>,
     /// In how many rounds in a row, up to the latest, it was missing.
     pub missed_rounds: usize,

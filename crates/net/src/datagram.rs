@@ -72,8 +72,8 @@ const CALL: u8 = 0x8a;
 /// The first bytes of the requests that follow an answer, and don't begin a visit.
 pub const CONTINUING_KINDS: [u8; 2] = [JOIN, PULL];
 
-/// Follows the token in a question. Without it, release 0.5 makes no [`offer`].
-const READS_LINES: u8 = 1;
+/// Follows the token in a question. No server reads it.
+const RESERVED: u8 = 1;
 /// Where a question then says how many fragments its last part doesn't pay for.
 const SPARE_OFFSET: usize = 2 + QUESTION_BYTES + size_of::<Token>() + 1;
 /// Follows the id of a probe that asks for an offer.
@@ -199,7 +199,7 @@ impl Exchange {
             &[QUESTION, part][..],
             self.question.bytes(),
             &self.token,
-            &[READS_LINES],
+            &[RESERVED],
         ]
         .concat();
         datagram[..head.len()].copy_from_slice(&head);

@@ -14,19 +14,16 @@ use crate::message::MessageKind;
 pub enum PeerVersion {
     /// The oldest that this release links to.
     #[default]
-    V6 = 6,
-    /// One that was lost gets the listed uploads back.
     V7 = 7,
 }
 
 impl PeerVersion {
     /// Those that this release can speak, in order of preference.
-    pub const ALL: [Self; 2] = [Self::V7, Self::V6];
+    pub const ALL: [Self; 1] = [Self::V7];
 
     /// Whether a peer of this version can read this kind of message.
     pub fn reads(self, kind: MessageKind) -> bool {
         match self {
-            Self::V6 => kind <= MessageKind::Choices,
             Self::V7 => kind <= MessageKind::Reserve,
         }
     }

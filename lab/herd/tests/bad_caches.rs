@@ -254,7 +254,7 @@ async fn pull(
         question: Vec::new(),
         bytes_per_s: 1_000_000,
         later_bytes: 0,
-        round_trip_ms: 0,
+        reserved: 0,
         status_now: false,
         status_after: false,
         runs: vec![Run {

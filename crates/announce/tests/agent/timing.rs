@@ -3,8 +3,8 @@
 use lanternway_announce::{Margin, PATIENCE};
 use lanternway_format::admission::Left;
 use lanternway_format::{
-    AuthoritiesTime, Descriptor, Handover, KeyCertificate, Seat, Signer, Testimony, Timestamp,
-    ToldTime, revision,
+    AuthoritiesTime, Descriptor, Handover, KeyCertificate, Seat, Signer, Timestamp, ToldTime,
+    revision,
 };
 use tokio::time::{Instant, timeout};
 
@@ -26,8 +26,6 @@ struct World {
     ahead_s: [Option<i64>; 9],
     /// Those that the agent reaches.
     reached: &'static [u16],
-    /// Those that run release 0.5.1, and answer with a testimony.
-    earlier: &'static [u16],
     /// What an origin gives for this seat's answer to the question with this nonce.
     passing: fn(&World, u16, u16, Digest) -> Option<mock::Reply>,
     /// The answer to an upload, by seat and by how far its revision is from the start.
@@ -49,7 +47,6 @@ impl World {
             start: (time, Instant::now()),
             ahead_s: [Some(0); 9],
             reached: &[0, 1, 2, 3, 4, 5, 6, 7, 8],
-            earlier: &[],
             passing: |world, _, seat, nonce| Some(world.tell(seat, nonce)),
             script: |_, _| GOOD,
             published: None,
@@ -80,20 +77,12 @@ impl World {
         };
         let time = Timestamp(self.now().0.strict_add_signed(1000 * ahead_s));
         let (list, network) = (self.published.as_ref().map(|it| it.id()), &self.net.network);
-        let testimony = Testimony {
-            now_s: time.as_secs(),
-            newest: list,
-            in_use: list,
-        };
         let told = ToldTime {
             time,
             lead_s: 0,
             in_use: list.map_or(Period(0), |it| it.period),
         };
-        Response::new(Full::from(match self.earlier.contains(&seat) {
-            true => testimony.sign(network, signer, &nonce),
-            false => told.sign(network, signer, &nonce),
-        }))
+        Response::new(Full::from(told.sign(network, signer, &nonce)))
     }
 
     fn reply(&self, seat: u16, path: &str, body: Bytes) -> Option<mock::Reply> {
@@ -183,14 +172,9 @@ impl World {
 #[tokio::test(start_paused = true)]
 async fn revision_and_date_are_the_authorities_time_whatever_its_own_clock_and_counter_say() {
     for time in [system_time() + DAY, system_time() - DAY] {
-        for earlier in [&[][..], &[0, 2, 4, 6], &[0, 1, 2, 3, 4, 5, 6, 7, 8]] {
-            let world = World {
-                earlier,
-                ..World::at(time)
-            };
-            assert_eq!(world.first_try(world.agent(41)).await, Ok(0));
-            assert_eq!(world.uploads.lock().unwrap()[0].0.published, world.start.0);
-        }
+        let world = World::at(time);
+        assert_eq!(world.first_try(world.agent(41)).await, Ok(0));
+        assert_eq!(world.uploads.lock().unwrap()[0].0.published, world.start.0);
     }
 }
 
@@ -312,14 +296,9 @@ fn replace_seats(world: &mut World, count: u8) {
 
 #[tokio::test(start_paused = true)]
 async fn a_network_file_from_before_five_hand_overs_leads_to_the_time() {
-    for earlier in [&[][..], &[0, 1, 2, 3, 4, 5, 6, 7, 8]] {
-        let mut world = World {
-            earlier,
-            ..World::new()
-        };
-        replace_seats(&mut world, 5);
-        assert_eq!(world.outcome().await, Ok(0));
-    }
+    let mut world = World::new();
+    replace_seats(&mut world, 5);
+    assert_eq!(world.outcome().await, Ok(0));
 }
 
 #[tokio::test(start_paused = true)]

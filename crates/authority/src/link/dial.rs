@@ -307,7 +307,7 @@ fn tls_cause(error: &io::Error) -> Option<&rustls::Error> {
 pub(super) fn explain(error: &io::Error) -> String {
     match tls_cause(error) {
         Some(AlertReceived(AlertDescription::NoApplicationProtocol) | rustls::Error::NoApplicationProtocol) => {
-            "it shares no version of the peer protocol with this release. If it runs release 0.5.0 or earlier, \
+            "it shares no version of the peer protocol with this release. If it runs release 0.5.1 or earlier, \
              its operator must upgrade it, which keeps its data; if it runs a later one, upgrade this authority".into()
         }
         Some(AlertReceived(AlertDescription::CertificateRevoked)) => {

@@ -243,7 +243,7 @@ fn a_break_that_the_advice_misses_is_within_the_time_that_it_states() {
             .reboot_advice()
             .ends_with("(a fault of the last 9 s may not show yet)")
     );
-    let blind_s = status.outlook.blind_ms.unwrap() as u64 / 1000;
+    let blind_s = status.outlook.blind_ms as u64 / 1000;
     for age_s in blind_s..=blind_s + Timing::new(&schedule()).ping.as_secs() {
         assert!(!follow_advice(with_a_break(1, 1, 2, ASKED_S - age_s)));
     }

@@ -292,7 +292,6 @@ impl Link {
         self.last_sent = Some(now);
         self.pull.serial += 1;
         self.pull.runs = self.pieces.runs(self.pull.piece_bytes());
-        self.pull.round_trip_ms = self.round_trip().as_millis().try_into().unwrap_or(u8::MAX);
         (self.pull.later_bytes, self.pull.lost) = (self.pieces.wanted_bytes(), self.pieces.lost);
         (self.pull.status_now, self.pull.status_after) = (is_silent, self.pull.later_bytes == 0);
         let mut datagram = self.pull.to_bytes();

@@ -68,8 +68,8 @@ pub struct Pull {
     pub bytes_per_s: u32,
     /// How much more will be asked for after these runs. The server counts it in its promises.
     pub later_bytes: u32,
-    /// The round trip to this server, up to 255 ms. Only servers of release 0.5 heed it.
-    pub round_trip_ms: u8,
+    /// No server reads it.
+    pub reserved: u8,
     /// Asks for a status at once.
     pub status_now: bool,
     /// Asks for a status after the last piece, which shows at once if that piece was lost.
@@ -132,7 +132,7 @@ impl Pull {
     /// Reads a datagram, and ignores its padding.
     pub fn parse(datagram: &[u8]) -> Option<Self> {
         let (mut pull, rest): (Self, _) = binary::take(datagram.strip_prefix(&[PULL])?).ok()?;
-        // Release 0.4 sends neither.
+        // Both are left out if they are zero.
         let (map_period, lost) = binary::take(rest).map(|it| it.0).unwrap_or_default();
         pull.lost = lost;
         if let (0, 1..) = (pull.period, map_period) {
@@ -151,8 +151,7 @@ impl Pull {
 
     /// The datagram, without padding.
     pub fn to_bytes(&self) -> Vec<u8> {
-        // Release 0.4 ignores what follows the runs. So for a map it is shown a period that it lacks, or it
-        // would send the list's bytes.
+        // A map's period follows the runs, and a list's is then zero.
         let (period, map_period) = match self.form {
             Form::List => (self.period, 0),
             Form::Map => (0, self.period),

@@ -27,7 +27,6 @@ pub(super) struct Peer {
     pub(super) next_repetition: Duration,
     pub(super) next_body: Duration,
     pub(super) next_holdings: Duration,
-    pub(super) next_accepted: Duration,
     pub(super) next_reserve: Duration,
     pub(super) next_tenure: Duration,
     pub(super) next_published: Duration,

@@ -1,8 +1,6 @@
 //! Catching up, finding out that it is lost, and giving way to another host of its seat.
 
-use lanternway_format::{
-    Committee, Digest, DocumentId, Epoch, Period, PublicKey, Seat, Timestamp, Trust, binary,
-};
+use lanternway_format::{Committee, Digest, DocumentId, Epoch, Period, PublicKey, Seat, Trust};
 
 use super::{Authority, messages::may_answer};
 use crate::{
@@ -334,47 +332,14 @@ impl Authority {
             voided: self.uploads.undone().tell(cx, self.seating.pending()),
         };
         let newest = cx.newest().map(|document| document.id());
-        // Release 0.5.1 asks for our acceptances between rounds, if we say that we have left them out.
-        let accepted = self.uploads.accepted(cx);
-        let answer = match accepted.is_some_and(|it| it.is_empty()) {
-            true => Message::Holdings {
-                nonce,
-                newest,
-                uploads,
-                past,
-            },
-            false => Message::HoldingsAndAccepted {
-                nonce,
-                newest,
-                uploads,
-                past,
-                accepted: None,
-            },
+        let answer = Message::Holdings {
+            nonce,
+            newest,
+            uploads,
+            past,
         };
         effects.send(from, answer);
         Ok(())
-    }
-
-    pub(super) fn hand_on_accepted(&mut self, to: PublicKey, asked: Timestamp, is_lost: bool) {
-        let cx = &self.cx;
-        let next = &mut self.peers.entry(to).or_default().next_accepted;
-        if self.phase.ready().is_ok()
-            && cx.committee.seat_of(&to).is_some()
-            && may_answer(cx, next)
-            && let Some(accepted) = self.uploads.accepted(cx)
-        {
-            if is_lost {
-                self.memory.note_loss(cx, &mut self.effects);
-            }
-            *next += Rate::of_a_connection(cx).time_for(binary::encode(&accepted).len());
-            let answer = Message::AllAccepted {
-                asked,
-                newest: cx.newest_period(),
-                accepted,
-                is_whole: true,
-            };
-            self.effects.send(to, answer);
-        }
     }
 
     pub(super) fn handle_holdings(

@@ -1,7 +1,6 @@
 //! Checks the batches that origins send, and signs which descriptors are accepted.
 //!
-//! An acceptance says that a descriptor passed the checks. It promises nothing, so it waits for no store, unless
-//! [authorities of the previous release](super::previous_release::seconding) may rely on it.
+//! An acceptance says that a descriptor passed the checks. It promises nothing, so it waits for no store.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, PublicKey, Seat, SignedDescriptor, Standing,
+    BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, Period, PublicKey, Seat, SignedDescriptor,
 };
 
 use super::{
@@ -18,22 +17,21 @@ use super::{
     dates::MAX_DRIFT,
     late::{self, Proven},
     ledger::{Admitted, Source},
-    previous_release::seconding::Seconding,
     quota::PeerQuotas,
-    revisions::{self, Key},
     tickets::MAX_OPEN_UPLOADS,
-    unsigned::{STRAGGLER_WAIT, Unsigned},
 };
 use crate::{
-    CertificateError, Certified,
+    CertificateError, Certified, Message,
     certified::check_shape,
     context::Context,
-    effects::Effects,
-    memory::Memory,
-    message::{Batch, Certificate, Renewal},
+    effects::{Effects, Mark},
+    message::{Acceptance, Batch, Certificate, Renewal},
     offence::{Offence, require},
     phase::Permit,
 };
+
+/// How long descriptors whose probes have answered wait for the rest of their batch.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Acceptor {
@@ -48,18 +46,24 @@ pub(crate) struct Acceptor {
     signed: BTreeMap<Digest, Bytes>,
     /// The late ones that have been proven otherwise since then.
     excused: BTreeSet<Digest>,
-    pub seconding: Seconding,
 }
 
 struct Open {
     origin: Seat,
     source: Source,
     acceptance: Unsigned,
-    /// Those of its accepted descriptors that are no retirements, each with its bit.
-    keys: Vec<(usize, Key)>,
     probes: usize,
     /// When to send the bits that the origin hasn't been told of.
     tell: Option<Duration>,
+}
+
+/// An acceptance that is yet to be signed.
+struct Unsigned {
+    origin: PublicKey,
+    batch: Digest,
+    period: Period,
+    /// A bit for each descriptor that we accept.
+    mask: u64,
 }
 
 /// What an origin asks us to accept.
@@ -94,7 +98,7 @@ impl Acceptor {
         cx: &Context,
         effects: &mut Effects,
         ledger: &mut Ledger,
-        (permit, memory): (&Permit, &mut Memory),
+        permit: &Permit,
         from: PublicKey,
         offer: Offer<'_>,
     ) -> Result<(), Offence> {
@@ -141,10 +145,8 @@ impl Acceptor {
                 origin: from,
                 batch: digest,
                 period,
-                height,
                 mask: 0,
             },
-            keys: Vec::new(),
             probes: 0,
             tell: Some(cx.now.monotonic),
         };
@@ -187,7 +189,7 @@ impl Acceptor {
                 match (*probes < MAX_OPEN_UPLOADS)
                     .then(|| ledger.admit(cx, effects, &descriptor, is_probed, open.source))
                 {
-                    Some(Ok(Admitted::Now)) => open.accept(bit, &descriptor),
+                    Some(Ok(Admitted::Now)) => open.acceptance.mask |= 1 << bit,
                     Some(Ok(Admitted::AfterProbe(target))) => {
                         self.probing
                             .entry(target)
@@ -203,7 +205,7 @@ impl Acceptor {
         // Signing now counts against the origin's share of the thread. A tick counts against nobody's, and
         // a flood of tiny batches would make each step of the round wait for it.
         if open.probes == 0 {
-            open.answer(cx, effects, (permit, memory), &mut self.seconding);
+            open.acceptance.send(cx, effects, permit);
         } else {
             self.open.insert(digest, open);
         }
@@ -241,7 +243,7 @@ impl Acceptor {
                 && permit.is_some()
                 && ledger.admit(cx, effects, &descriptor, true, open.source) == Ok(Admitted::Now)
             {
-                open.accept(bit, &descriptor);
+                open.acceptance.mask |= 1 << bit;
                 // We sign again without waiting for every probe, so that one dead relay doesn't
                 // hold up the rest of its batch.
                 open.tell.get_or_insert(cx.after(STRAGGLER_WAIT));
@@ -284,46 +286,29 @@ impl Acceptor {
         self.excused.clear();
     }
 
-    pub fn tick(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        permit: &Permit,
-        memory: &mut Memory,
-    ) {
+    pub fn tick(&mut self, cx: &Context, effects: &mut Effects, permit: &Permit) {
         self.open.retain(|_, open| {
             let is_due = |at: &mut Duration| open.probes == 0 || effects.wait_until(*at);
             // The origin is told even of none, so that a batch which fails frees its place.
             if open.tell.take_if(is_due).is_some()
                 && (open.acceptance.mask != 0 || open.probes == 0)
             {
-                open.answer(cx, effects, (permit, memory), &mut self.seconding);
+                open.acceptance.send(cx, effects, permit);
             }
             open.probes > 0
         });
-        for acceptance in self.seconding.tick(cx, effects) {
-            acceptance.send_after(cx, effects, permit, effects.mark());
-        }
     }
 }
 
-impl Open {
-    fn accept(&mut self, bit: usize, descriptor: &SignedDescriptor) {
-        self.acceptance.mask |= 1 << bit;
-        if descriptor.profile().standing != Standing::Retired {
-            self.keys.push((bit, revisions::key(descriptor)));
-        }
-    }
-
-    fn answer(
-        &self,
-        cx: &Context,
-        effects: &mut Effects,
-        (permit, memory): (&Permit, &mut Memory),
-        seconding: &mut Seconding,
-    ) {
-        if let Some(mark) = seconding.clear(cx, effects, memory, (self.acceptance, &self.keys)) {
-            self.acceptance.send_after(cx, effects, permit, mark);
+impl Unsigned {
+    fn send(&self, cx: &Context, effects: &mut Effects, _: &Permit) {
+        let (batch, period, mask) = (self.batch, self.period, self.mask);
+        if let Some((signer, seat)) = cx.signer(period) {
+            let statement = Acceptance::statement(cx.network(), period, batch, mask);
+            let endorsement = signer.endorse(seat, &statement);
+            let acceptance = Acceptance { mask, endorsement };
+            let message = Message::Accept { batch, acceptance };
+            effects.send_after(Mark::NONE, &[self.origin], message);
         }
     }
 }

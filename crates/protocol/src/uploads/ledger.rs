@@ -244,11 +244,6 @@ impl Ledger {
         keys.filter(|id| self.is_retired(cx, *id)).collect()
     }
 
-    /// Whether we have accepted this or seen it certified, in a batch that lasts as long as one of this height.
-    pub fn remembers(&self, key: &revisions::Key, height: Height) -> bool {
-        self.revisions.lasts_as(key, height)
-    }
-
     /// Whether we have stamped another descriptor of its relay that is no earlier, and so will see to it that that is listed.
     pub fn is_replaced(&self, held: &Holdings, descriptor: &SignedDescriptor) -> bool {
         descriptor.profile().standing != Standing::Retired

@@ -4,14 +4,11 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use lanternway_format::{Fingerprint, Period, PublicKey, SignedDescriptor};
 
-use super::{
-    Bundle, Ground, Proof, RECOVERED, Refill, Uploads, acceptor::Offer, previous_release::order,
-};
+use super::{Bundle, Ground, Proof, RECOVERED, Refill, Uploads, acceptor::Offer};
 use crate::{
     Certified, Message, Offence,
     context::Context,
     effects::{Effects, Mark},
-    memory::Memory,
     message::{Brief, Certificate, Date, Dated, SignedVote, Told},
     phase::Permit,
 };
@@ -22,14 +19,13 @@ impl Uploads {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        (permit, memory): (&Permit, &mut Memory),
+        permit: &Permit,
         from: PublicKey,
         question: &Message,
     ) -> Result<(), Offence> {
         let ledger = &mut self.ledger;
-        let mut accept = |offer| {
-            (self.acceptor).handle_batch(cx, effects, ledger, (permit, memory), from, offer)
-        };
+        let mut accept =
+            |offer| (self.acceptor).handle_batch(cx, effects, ledger, permit, from, offer);
         match question {
             Message::Admit(batch) => {
                 accept(Offer::Signed(batch))?;
@@ -45,17 +41,6 @@ impl Uploads {
             Message::AskBacking(question) => {
                 (self.stamper).handle_question(effects, permit, from, *question)
             }
-            &Message::AskTaken {
-                question,
-                height,
-                ref keys,
-            } => (self.acceptor.seconding).handle_question(
-                cx,
-                effects,
-                (ledger, memory),
-                (from, question),
-                (height, keys),
-            ),
             Message::AskUnaccepted(keys) => ledger.handle_question(cx, effects, permit, from, keys),
             &Message::AskRetired { asked, ref keys } => {
                 let keys = ledger.retired_among(cx, permit, keys);
@@ -83,9 +68,6 @@ impl Uploads {
             Message::Stamp { selection, stamp } => {
                 receipts.handle_stamp(cx, effects, from, selection, stamp, next)?
             }
-            Message::Taken { question, mask } => {
-                (self.acceptor.seconding).handle_taken(cx, from, question, mask)
-            }
             Message::Retired { asked, keys } => {
                 (self.origin.repeats).handle_answer(cx, from, asked, &keys)
             }
@@ -100,9 +82,6 @@ impl Uploads {
             Message::Reserve { last, certificates } => {
                 let stores = (&mut self.reserve, &self.held);
                 (self.refill).handle_answer(cx, effects, stores, (from, last), certificates);
-            }
-            Message::AskChoices(wanted) => {
-                effects.send_after(Mark::NONE, &[from], order::no_dates(wanted))
             }
             _ => {}
         }

@@ -42,7 +42,6 @@ mod stamper;
 mod thin_links;
 mod tickets;
 mod undone;
-mod unsigned;
 mod waiting;
 
 use std::net::{IpAddr, SocketAddr};
@@ -56,14 +55,13 @@ use crate::{
     effects::Effects,
     fetch::Fetcher,
     memory::Memory,
-    message::{Accepted, Dated, Recall, SignedVote},
+    message::{Dated, Recall, SignedVote},
     phase::Permit,
 };
 use acceptor::Acceptor;
 use holdings::{Ground, RECOVERED};
 use ledger::Ledger;
 use origin::Origin;
-use previous_release::order::{self, Forgotten};
 use refill::Refill;
 use reposter::Reposter;
 use reserve::Reserve;
@@ -91,7 +89,6 @@ pub(crate) struct Uploads {
     held: Holdings,
     reserve: Reserve,
     refill: Refill,
-    forgotten: Forgotten,
     reposter: Reposter,
     stamper: Stamper,
     spreader: Spreader,
@@ -105,8 +102,7 @@ impl Uploads {
         undone: Undone,
     ) -> Result<Self, StartError> {
         let mut held = Holdings::restore(cx, effects, stored, undone)?;
-        let forgotten = Forgotten::restore(effects, stored)?;
-        order::migrate(effects, stored)?;
+        previous_release::records::migrate(effects, stored)?;
         let mut signatures = Signatures::restore(stored)?;
         let reserve = Reserve::restore(cx, effects, stored, &mut held, &mut signatures)?;
         let mut reposter = Reposter::default();
@@ -118,7 +114,6 @@ impl Uploads {
             held,
             reserve,
             refill: Refill::restore(stored)?,
-            forgotten,
             reposter,
             stamper: Stamper::restore(cx, stored)?,
             spreader: Spreader::default(),
@@ -164,7 +159,7 @@ impl Uploads {
         let next = permit.map(Permit::next_vote);
         self.origin.tick(cx, effects, &mut self.ledger, share, next);
         if let Some(permit) = permit {
-            self.acceptor.tick(cx, effects, permit, memory);
+            self.acceptor.tick(cx, effects, permit);
         }
     }
 
@@ -245,7 +240,6 @@ impl Uploads {
             self.reserve.drops.handle_loss(cx, effects);
             self.refill.handle_loss(effects);
         }
-        self.forgotten.note(cx, effects, recall);
     }
 
     pub fn handle_caught_up(&mut self, cx: &Context, effects: &mut Effects) {
@@ -286,11 +280,6 @@ impl Uploads {
     /// What to name to the peer in this seat, which is catching up.
     pub fn for_catch_up(&self, cx: &Context, seat: Seat, is_lost: bool) -> Vec<Dated> {
         (self.reposter).hand_on(self.held.for_catch_up(cx, seat, is_lost))
-    }
-
-    /// The acceptances to hand on to release 0.5.1, unless we may have forgotten some.
-    pub fn accepted(&self, cx: &Context) -> Option<Vec<Accepted>> {
-        (self.forgotten).accepted(cx, &self.held, &self.ledger.signatures)
     }
 }
 

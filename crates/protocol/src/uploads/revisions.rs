@@ -130,11 +130,6 @@ impl Revisions {
         self.0.contains_key(key)
     }
 
-    /// Whether we will know this descriptor for as long as a batch of this height lasts.
-    pub fn lasts_as(&self, key: &Key, height: Height) -> bool {
-        self.0.get(key).is_some_and(|taken| taken.height >= height)
-    }
-
     /// The greatest height of a batch in which we have accepted it, unless it is certified.
     pub fn uncertified_height(&self, key: &Key) -> Option<Height> {
         Some(self.0.get(key).filter(|taken| !taken.is_certified)?.height)

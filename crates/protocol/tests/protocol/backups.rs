@@ -47,11 +47,11 @@ fn a_backup_that_lacks_only_a_stamp_or_word_of_a_loss_is_noticed() {
 }
 
 #[test]
-fn one_that_lacks_only_an_acceptance_is_no_loss_once_all_have_upgraded() {
+fn one_that_lacks_only_an_acceptance_is_no_loss() {
     let accept = |rig: &mut Rig| assert!(rig.accepts(&rig.revision(1, 2)));
     let move_up = |rig: &mut Rig| rig.publish(|body| body.add_left(Period(0), &[]));
     for reboots in [false, true] {
-        assert!(misses(reboots, accept));
+        assert!(!misses(reboots, accept));
         assert!(!misses_after(move_up, reboots, accept));
     }
 }

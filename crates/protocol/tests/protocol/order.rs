@@ -13,7 +13,6 @@ use crate::{
     rounds::secs,
 };
 
-mod farewells;
 mod losses;
 mod previous_release;
 mod twins;

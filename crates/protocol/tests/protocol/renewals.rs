@@ -350,15 +350,11 @@ fn a_listed_upload_is_kept_for_as_long_as_the_annex_knows_its_key_and_without_it
 }
 
 #[test]
-fn a_holder_stops_once_the_annex_has_its_revision_and_not_on_its_peers_word() {
+fn a_holder_stops_once_the_annex_has_its_revision() {
     let mut rig = Rig::new();
     let old = certified(&rig, rig.relay(1));
     stamp(&mut rig, &old);
     rig.pass(13);
-    for seat in 1..=3 {
-        let dropped = Message::Dropped(vec![old.descriptor.digest()]);
-        rig.hear(seat, dropped).unwrap();
-    }
     for (revision, goes_on) in [(0, true), (1, false)] {
         rig.publish(|body| {
             let (period, entries) = (body.period, vec![(testing::entry(1).id(), revision)]);

@@ -1,6 +1,6 @@
 //! The bytes that peers send and read.
 //!
-//! Release 0.4's encoder wrote `wire-4.txt` from the messages here, and peer version 6 still has them all. If a test
+//! Release 0.4's encoder wrote `wire-4.txt` from the messages here, and peer version 7 still has them all. If a test
 //! fails, add a kind of message in place of changing one, and leave the file as it is.
 
 use std::{cmp::Reverse, time::Duration};
@@ -58,10 +58,9 @@ fn every_version_is_sent_those_messages_as_they_are() {
 }
 
 #[test]
-fn the_last_kind_of_version_6_keeps_its_number() {
-    assert_eq!(MessageKind::Choices as u8, 52);
-    assert!(PeerVersion::V6.reads(MessageKind::Choices));
-    assert!(!PeerVersion::V6.reads(MessageKind::AskReserve));
+fn the_last_kind_of_version_7_keeps_its_number() {
+    assert_eq!(MessageKind::Reserve as u8, 54);
+    assert!(PeerVersion::V7.reads(MessageKind::Reserve));
 }
 
 /// A lost disk is noticed only by its marker, so word of a stored upload must wait for that.
@@ -79,7 +78,7 @@ fn no_word_of_a_stored_upload_passes_a_record_or_a_marker() {
             },
             MessageKind::from(&message),
         );
-        let needs_marker = matches!(kind, Stamp | Backing | Holdings | HasDocument);
+        let needs_marker = matches!(kind, Stamp | Backing | Holdings);
         assert!(!(needs_marker && sending.is_prompt()), "{kind:?}");
     }
 }
@@ -123,10 +122,6 @@ fn of_catching_up() -> Vec<Message> {
         },
         Message::FetchAhead { nonce },
         Message::Tenure(tenure),
-        Message::HasDocument {
-            period: PERIOD,
-            is_founded: true,
-        },
         Message::Voided(voided.clone()),
         Message::Holdings {
             nonce,

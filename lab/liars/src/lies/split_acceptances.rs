@@ -68,11 +68,7 @@ impl Behaviour for SplitAcceptances {
         deliver(cabal, |_, _| true)
     }
 
-    fn send(&mut self, _: &mut Cabal, mut letter: Letter) -> Option<Letter> {
-        // After a loss, the four sign only what the liars second.
-        if let Message::Taken { mask, .. } = &mut letter.message {
-            *mask = u64::MAX * u64::from(self.lie != Lie::StalledUploads);
-        }
+    fn send(&mut self, _: &mut Cabal, letter: Letter) -> Option<Letter> {
         Some(letter).filter(|letter| !matches!(letter.message, Message::Accept { .. }))
     }
 

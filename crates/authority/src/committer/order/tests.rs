@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use lanternway_format::{Digest, Period, PublicKey, Timestamp, testing::TestNetwork};
+use lanternway_format::{Period, PublicKey, Timestamp, testing::TestNetwork};
 use lanternway_protocol::{
     Message,
     StoragePlace::{Disk, Journal, Keys},
@@ -44,7 +44,7 @@ fn promise(holds_round: bool) -> Vec<Action> {
         ),
         store(Keys, MARKER_KEY, holds_round),
         send(&Message::Cut(Period(1))),
-        send(&Message::Dropped(vec![Digest::default()])),
+        send(&Message::AskReserve(vec![Default::default()])),
     ]
 }
 
@@ -140,7 +140,7 @@ fn a_message_that_passes_the_latest_stores_waits_for_all_before_them() {
         let mut order = Order::default();
         let count = |holds| [store(Disk, "memory", holds), store(Keys, MARKER_KEY, holds)];
         order.after_turn([count(STAMP), count(VOTE)].concat());
-        let at_once = order.after_turn(vec![send_past(passes, &Message::Dropped(Vec::new()))]);
+        let at_once = order.after_turn(vec![send_past(passes, &Message::AskReserve(Vec::new()))]);
         let later = [[1, 0, 0], [0, 1, 0], [1, 0, 0], [0, 1, 0]].map(|it| order.after_writes(it));
         [at_once]
             .into_iter()
@@ -156,7 +156,7 @@ fn nothing_passes_a_store_that_has_failed() {
     order.after_turn(vec![store(Disk, "memory", STAMP)]);
     order.handle_failure();
     assert_eq!(
-        order.after_turn(vec![send_past(1, &Message::Dropped(Vec::new()))]),
+        order.after_turn(vec![send_past(1, &Message::AskReserve(Vec::new()))]),
         ""
     );
     assert_eq!(order.after_writes([1, 0, 0]), "Uploads");

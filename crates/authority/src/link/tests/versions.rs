@@ -24,15 +24,15 @@ async fn shake_hands(version: u8, is_dialler: bool) -> [Result<(), String>; 2] {
 }
 
 #[tokio::test]
-async fn an_end_that_knows_only_version_6_is_linked_both_ways() {
+async fn an_end_that_knows_only_version_7_is_linked_both_ways() {
     for is_dialler in [false, true] {
-        assert_eq!(shake_hands(6, is_dialler).await, [Ok(()), Ok(())]);
+        assert_eq!(shake_hands(7, is_dialler).await, [Ok(()), Ok(())]);
     }
 }
 
 #[tokio::test]
 async fn an_older_end_is_refused_with_what_to_do() {
-    for (version, is_dialler) in [(4, false), (4, true), (5, false), (5, true)] {
+    for (version, is_dialler) in [(5, false), (5, true), (6, false), (6, true)] {
         for told in shake_hands(version, is_dialler).await {
             let cause = told.unwrap_err();
             assert!(cause.contains("its operator must upgrade it"), "{cause}");

@@ -12,7 +12,7 @@ use crate::inspect::{
     table::table,
 };
 
-/// The newest survey that some honest authority gives, if enough have answered to tell. Release 0.5 gives none.
+/// The newest survey that some honest authority gives, if enough have answered to tell.
 pub async fn gather(accounts: &Accounts, agreed: &Account) -> Option<Survey> {
     let asked = accounts
         .answered()

@@ -1,8 +1,7 @@
-//! All that uploads need only so that authorities of release 0.5.1 can upgrade one at a time.
+//! What uploads need only for what earlier releases stored, and for lists of merge versions before 7.
 
 pub mod drops;
-pub mod order;
-pub mod seconding;
+pub mod records;
 pub mod words;
 
 impl crate::context::Context {

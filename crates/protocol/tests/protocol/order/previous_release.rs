@@ -1,65 +1,12 @@
-//! Authorities of release 0.5.1 get the answers that they wait for, and their records open.
+//! Release 0.6's answers count, and the records of release 0.5.1 open.
 
 use bytes::Bytes;
-use lanternway_format::{Digest, Height, Period, binary};
-use lanternway_protocol::message::{Accepted, Authorship, ChoicePage, ChoicesWanted, Question};
+use lanternway_format::{Digest, Height, binary};
 
 use super::*;
 
 #[test]
-fn each_of_its_questions_on_acceptances_and_dates_gets_the_answer_that_ends_its_wait() {
-    let mut rig = Rig::with(|body| list(body, [1]));
-    let (asked, height) = (rig.time(), rig.height());
-    let question = Question {
-        selection: digest(1),
-        asked,
-    };
-    let wanted = ChoicesWanted {
-        question,
-        after: None,
-        needs_all: true,
-    };
-    let keys = vec![(testing::entry(1).id(), 1, digest(2))];
-    for (question, answer) in [
-        (
-            Message::AskTaken {
-                question,
-                height,
-                keys,
-            },
-            Message::Taken { question, mask: 1 },
-        ),
-        (
-            Message::AskAccepted {
-                asked,
-                is_lost: true,
-            },
-            Message::AllAccepted {
-                asked,
-                newest: Period(START),
-                accepted: Vec::new(),
-                is_whole: true,
-            },
-        ),
-        (
-            Message::AskChoices(wanted),
-            Message::Choices(ChoicePage {
-                wanted,
-                choices: Vec::new(),
-                next: None,
-                is_whole: true,
-            }),
-        ),
-    ] {
-        rig.forget();
-        rig.hear(1, question).unwrap();
-        rig.hear(1, answer.clone()).unwrap();
-        assert_eq!(rig.sent(1), [answer]);
-    }
-}
-
-#[test]
-fn its_answer_to_a_catch_up_counts_whatever_acceptances_come_with_it() {
+fn an_answer_to_a_catch_up_counts_though_it_speaks_of_acceptances() {
     let mut rig = Rig::with(|body| list(body, [1]));
     rig.script(1..=8, |peer| peer.helps_catch_up = false);
     rig.restart_without(&[StoragePlace::Disk, StoragePlace::Journal]);
@@ -72,7 +19,7 @@ fn its_answer_to_a_catch_up_counts_whatever_acceptances_come_with_it() {
             newest: None,
             uploads: Vec::new(),
             past: Default::default(),
-            accepted: (seat == 1).then(|| vec![signed(&rig.revision(1, 900))]),
+            accepted: None,
         };
         rig.hear(seat, answer).unwrap();
     }
@@ -80,15 +27,13 @@ fn its_answer_to_a_catch_up_counts_whatever_acceptances_come_with_it() {
     assert!(rig.upload(&rig.revision(1, 2)).is_ok());
 }
 
-fn signed(descriptor: &SignedDescriptor) -> Accepted {
-    Accepted {
-        height: Height(START),
-        authorship: Authorship::Signed(descriptor.bytes().clone()),
-    }
+/// A height, and the first variant of an enum.
+fn signed(descriptor: &SignedDescriptor) -> (Height, u32, Bytes) {
+    (Height(START), 0, descriptor.bytes().clone())
 }
 
 #[test]
-fn the_signatures_in_its_records_are_kept_and_the_rest_is_deleted() {
+fn the_signatures_in_old_records_are_kept_and_the_rest_is_deleted() {
     let mut rig = Rig::stopped(START, |_| {});
     let (accepted, retirement) = (
         rig.revision(1, 5),
@@ -108,6 +53,7 @@ fn the_signatures_in_its_records_are_kept_and_the_rest_is_deleted() {
         ("choice-1", binary::seal(&key)),
         ("recollection", binary::seal(&GENESIS)),
         ("heir", binary::seal(&GENESIS)),
+        ("forgotten", binary::seal(&Height(START))),
     ];
     for (name, value) in records.clone() {
         rig.stored
@@ -133,42 +79,4 @@ fn the_signatures_in_its_records_are_kept_and_the_rest_is_deleted() {
     }
     rig.pass(13);
     assert_eq!(rig.records(StoragePlace::Disk, "signature-"), 0);
-}
-
-/// Otherwise six of that release could acknowledge a restated farewell, which a return that liars had kept then undid.
-#[test]
-fn after_a_lost_disk_it_is_handed_the_highest_unlisted_revision_that_was_accepted() {
-    let mut rig = Rig::with(|body| list(body, [1, 2]));
-    let uploads = [(1, 2), (1, 3), (2, 1)].map(|(relay, it)| rig.revision(relay, it));
-    for upload in &uploads {
-        let batch = rig.batch(std::slice::from_ref(upload));
-        rig.hear(1, Message::Admit(batch.clone())).unwrap();
-        assert_eq!(rig.accepted(&batch), 1);
-    }
-    rig.restart();
-    rig.forget();
-    let (asked, is_lost) = (rig.time(), true);
-    let catch_up = Message::CatchUp {
-        nonce: 1,
-        tenure: None,
-        is_lost,
-    };
-    rig.hear(2, catch_up).unwrap();
-    let left_out = count!(
-        rig.sent(2),
-        Message::HoldingsAndAccepted { accepted: None, .. }
-    );
-    assert_eq!(left_out, 1, "it would not ask");
-    rig.forget();
-    for _ in 0..2 {
-        rig.hear(2, Message::AskAccepted { asked, is_lost })
-            .unwrap();
-    }
-    let answer = Message::AllAccepted {
-        asked,
-        newest: Period(START),
-        accepted: vec![signed(&uploads[1])],
-        is_whole: true,
-    };
-    assert_eq!(rig.sent(2), [answer]);
 }
