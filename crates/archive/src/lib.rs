@@ -13,7 +13,6 @@ mod store;
 use std::sync::{Mutex, MutexGuard};
 
 pub use daemon::Archive;
-pub use follow::check_votes;
 pub use index::{Found, Index, MAX_CHANGES, MAX_RELAYS, Point, Query, Relay, Sum, Totals};
 pub use store::{Catalog, Store, WAITING_LISTS};
 

@@ -1,5 +1,7 @@
 //! Keeps the votes and uploads behind recent documents on the disk, a file for each period.
 
+mod refetch;
+
 use std::{
     collections::BTreeMap,
     fs,
@@ -33,6 +35,8 @@ pub struct EvidenceFolder {
     offered: Mutex<BTreeMap<Period, Arc<Text>>>,
     /// The votes that were last searched, so that they are read once a period.
     searched: Mutex<Option<Arc<Merged>>>,
+    /// Held to write or prune, since pruning removes what is half written.
+    writing: Mutex<()>,
 }
 
 impl EvidenceFolder {
@@ -42,6 +46,7 @@ impl EvidenceFolder {
             folder: data_dir.join("evidence"),
             offered: Mutex::default(),
             searched: Mutex::default(),
+            writing: Mutex::default(),
         })
     }
 
@@ -149,6 +154,11 @@ impl EvidenceFolder {
         unsaved.or_else(|| binary::open(&self.read(period)?).ok())
     }
 
+    fn has(&self, state: &Observed, period: Period) -> bool {
+        let is_unsaved = state.record().unsaved_evidence.contains_key(&period);
+        is_unsaved || self.path(period).exists()
+    }
+
     /// Damaged evidence isn't offered, so an audit takes a peer's copy.
     fn read(&self, period: Period) -> Option<Vec<u8>> {
         let path = Some(self.path(period)).filter(|path| path.exists())?;
@@ -157,10 +167,31 @@ impl EvidenceFolder {
     }
 
     fn save(&self, period: Period, evidence: &[u8], chain: &[Period]) -> Result<(), FileError> {
+        self.write_and_prune(period, evidence, period, chain)
+    }
+
+    /// The same for one of the `chain`'s earlier lists, whose votes yield their room to later ones.
+    fn save_earlier(
+        &self,
+        period: Period,
+        evidence: &[u8],
+        chain: &[Period],
+    ) -> Result<(), FileError> {
+        self.write_and_prune(period, evidence, chain[0], chain)
+    }
+
+    fn write_and_prune(
+        &self,
+        period: Period,
+        evidence: &[u8],
+        newest: Period,
+        chain: &[Period],
+    ) -> Result<(), FileError> {
+        let _writing = self.writing.lock().expect("no holder panics");
         let failed = |error| FileError::new(&self.folder, error);
         lanternway_files::create_dir(&self.folder).map_err(failed)?;
         checked::write(&self.path(period), evidence)?;
-        self.prune(period, chain).map_err(failed)
+        self.prune(newest, chain).map_err(failed)
     }
 
     /// Only the `chain` counts, which is given newest first. Otherwise lists that were signed and never finished would

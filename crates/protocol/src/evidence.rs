@@ -1,6 +1,8 @@
 //! Checking and merging a set of votes: what an authority does before it prepares, and what an
 //! auditor repeats.
 
+pub(crate) mod keeping;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{

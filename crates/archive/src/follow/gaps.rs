@@ -8,11 +8,12 @@ use lanternway_format::limits::MAX_ANNEX_BYTES;
 use lanternway_format::{MAX_DOCUMENT_BYTES, Period, Trust, UnverifiedDocument};
 use lanternway_net::Endpoint;
 use lanternway_net::wire::{self, BEFORE_PREFIX, EVIDENCE_PREFIX, MAX_UPDATE_BYTES};
+use lanternway_protocol::check_votes;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    Want, check_votes, download, keep,
+    Want, download, keep,
     shared::{Shared, UPKEEP_PAUSE},
 };
 use crate::{MAX_VOTES_BYTES, PERIOD_PREFIX};

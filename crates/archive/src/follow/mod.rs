@@ -9,15 +9,12 @@ mod turns;
 mod twins;
 mod wants;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
-use lanternway_format::{Digest, Document, Network, Trust, binary};
-use lanternway_merge::{MERGE_VERSION, Merges};
+use lanternway_format::{Document, Trust};
 use lanternway_net::{Endpoint, system_time};
-use lanternway_protocol::{Evidence, message::Certificate};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep};
 
@@ -61,73 +58,6 @@ pub(crate) async fn run(shared: Arc<Shared>, named: Vec<Endpoint>) -> Infallible
         }
         sleep(shared.tick()).await;
     }
-}
-
-/// Checks that `bytes` are worth keeping as the votes behind `list`: they are signed, the list names them, and no
-/// upload is missing. Votes that merge to another list are kept too, since they are the proof of that.
-///
-/// Returns them without whatever their source has padded them with.
-pub fn check_votes(
-    network: &Arc<Network>,
-    bytes: &[u8],
-    list: &Document,
-    parent: Option<&Document>,
-) -> anyhow::Result<Vec<u8>> {
-    let mut evidence = Evidence::decode(bytes).context("the evidence can't be read")?;
-    let body = list.body();
-    ensure!(
-        evidence.votes_digest() == body.votes,
-        "they are other votes"
-    );
-    let (trust, parent) = (
-        Trust::behind(network.clone(), list, parent)?,
-        parent.map(|it| &**it),
-    );
-    // Only what an authority has signed is worth the memory that opening it takes.
-    evidence.check_votes(&trust, parent)?;
-    // Votes have the format of their parent's version, which is the later one after an order back.
-    let is_known = Merges::default().can_run(body.merge_version)
-        && parent.is_none_or(|it| it.unverified_body().merge_version <= MERGE_VERSION);
-    let mut named = BTreeSet::new();
-    for vote in &evidence.votes {
-        match vote.open(&trust, parent) {
-            Ok(vote) => named.extend(vote.uploads),
-            Err(error) if is_known => return Err(error.into()),
-            Err(_) => {}
-        }
-    }
-    // The merge isn't repeated, since they are kept whatever it gives.
-    if is_known {
-        let mut unmet = named.clone();
-        keep_uploads(&mut evidence, |upload| unmet.remove(&upload));
-        evidence.check_uploads(&trust, parent, named)?;
-    } else {
-        let mut seen = BTreeSet::new();
-        keep_uploads(&mut evidence, |upload| seen.insert(upload));
-        evidence.check_uploads(&trust, parent, BTreeSet::new())?;
-        ensure!(
-            named.is_subset(&seen),
-            "an upload that they name is missing"
-        );
-    }
-    Ok(binary::seal(&evidence))
-}
-
-/// Drops the other uploads, and the certificates that are left with none.
-fn keep_uploads(evidence: &mut Evidence, mut is_needed: impl FnMut(Digest) -> bool) {
-    evidence
-        .certificates
-        .retain_mut(|Certificate { batch, .. }| {
-            let mut has_any = false;
-            for (slot, upload) in batch.descriptors.iter_mut().zip(&batch.header.descriptors) {
-                if !slot.is_empty() && is_needed(*upload) {
-                    has_any = true;
-                } else {
-                    slot.clear();
-                }
-            }
-            has_any
-        });
 }
 
 /// What a client knows that holds the store's newest list. Blocks.

@@ -1,10 +1,10 @@
 //! Audits of an archive's folder.
 
 use bytes::Bytes;
-use lanternway_archive::{Store, check_votes};
+use lanternway_archive::Store;
 use lanternway_format::{BatchHeader, Digest, Epoch, Flags, Period, Seat, binary, testing};
-use lanternway_protocol::Evidence;
 use lanternway_protocol::message::{Acceptance, Batch, Certificate, SignedVote};
+use lanternway_protocol::{Evidence, check_votes};
 
 use crate::checks::{failed, not_checked};
 use crate::saved::{PARENT, SAVED, Saved};

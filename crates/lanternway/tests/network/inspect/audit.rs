@@ -66,6 +66,38 @@ fn evidence_survives_a_restart_and_a_damaged_copy_is_passed_over() {
 
 #[test]
 #[ignore = "long"]
+fn an_authority_that_lost_its_disk_fetches_the_votes_again_and_takes_no_false_ones() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    net.await_everyone(&all[0]);
+    let (relay, _) = net.upload_once("relay", "");
+    let last = net.await_document(&all[0], "the relay", |it| it.body().entry(&relay).is_some());
+    net.await_document(&all[0], "a later list", |it| it.period() > last.period());
+    let file = |seat: usize, period| all[seat].data_dir().join(format!("evidence/{period}"));
+    // All peers but one give the first list's votes for every other, and that one has lost those of the first.
+    net.cluster.kill(&all[8..]);
+    fs::remove_dir_all(all[8].data_dir()).unwrap();
+    let periods = Vec::from_iter((1..=last.period().0).filter(|it| file(0, *it).exists()));
+    for (seat, period) in (1..8).flat_map(|seat| periods[1..].iter().map(move |it| (seat, *it))) {
+        fs::copy(file(0, periods[0]), file(seat, period)).unwrap();
+    }
+    fs::remove_file(file(0, periods[0])).unwrap();
+    net.cluster.start(&all[8..]).unwrap();
+
+    for (seat, periods) in [(8, &periods[..]), (0, &periods[..1])] {
+        for period in periods {
+            await_some("the votes", || file(seat, *period).exists().then_some(()));
+            let from = &all[seat].url;
+            succeed(
+                net.dir(),
+                &format!("audit merge {NETWORK} --period {period} --from {from}"),
+            );
+        }
+    }
+}
+
+#[test]
+#[ignore = "long"]
 fn audits_and_status_follow_a_handover() {
     let net = Net::start(0);
     let (dir, node) = (net.dir(), &net.authorities[0]);

@@ -1,10 +1,11 @@
 //! The votes behind a chain: which of them an archive's folder has, and saving them.
 
 use anyhow::bail;
-use lanternway_archive::{WAITING_LISTS, check_votes};
+use lanternway_archive::WAITING_LISTS;
 use lanternway_files::config::FileError;
 use lanternway_format::{Document, Period};
 use lanternway_monitor::{Check, NoPass};
+use lanternway_protocol::check_votes;
 
 use crate::inspect::source::Source;
 
@@ -67,7 +68,7 @@ impl Votes {
         if source.save.is_none() {
             return Ok(());
         }
-        let check = |votes: &[u8]| check_votes(&source.network, votes, document, parent);
+        let check = |votes: &[u8]| Ok(check_votes(&source.network, votes, document, parent)?);
         match source.evidence(document.id(), check).await {
             // The chain holds without them.
             Err(error) if !error.is::<FileError>() => {
