@@ -33,7 +33,7 @@ use lanternway_format::{Form, Period};
 use lanternway_net::seal::Hint;
 
 pub use self::caches::{Caches, Server};
-pub use self::driver::{MirrorVisit, run, run_observed};
+pub use self::driver::{MirrorVisit, Mishap, run, run_observed, unless_mishap};
 pub use self::guards::Guards;
 pub use self::machine::{Goal, Prefix};
 pub use self::policy::Policy;

@@ -130,13 +130,30 @@ impl Period {
     /// The period after this one.
     #[must_use]
     pub fn next(self) -> Self {
-        Self(self.0.saturating_add(1))
+        self.after(1)
     }
 
     /// The period before this one, or zero.
     #[must_use]
     pub fn previous(self) -> Self {
-        Self(self.0.saturating_sub(1))
+        self.before(1)
+    }
+
+    /// The period this many later, or the last. A peer may name any period, so no sum on one may overflow.
+    #[must_use]
+    pub fn after(self, periods: u64) -> Self {
+        Self(self.0.saturating_add(periods))
+    }
+
+    /// The period this many earlier, or zero.
+    #[must_use]
+    pub fn before(self, periods: u64) -> Self {
+        Self(self.0.saturating_sub(periods))
+    }
+
+    /// How many periods it comes after `earlier`, or zero if that is later.
+    pub fn since(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
     }
 }
 

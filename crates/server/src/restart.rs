@@ -1,6 +1,7 @@
-//! Lasting tasks that read what others send. If a panic in one ended the authority, a liar could end all nine.
+//! Work on what others send. If a panic in it ended the server, a liar could end them all.
 
-use std::{panic::AssertUnwindSafe, time::Duration};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
 
 use futures_util::FutureExt as _;
 
@@ -16,6 +17,16 @@ pub async fn restarted<F: Future>(name: &str, mut start: impl FnMut() -> F) -> F
         tracing::error!("{name} crashed, and starts again");
         tokio::time::sleep(PAUSE).await;
     }
+}
+
+/// Does one request's work. A panic is printed, and costs only that request.
+pub(crate) fn contained<T>(work: impl FnOnce() -> T) -> Option<T> {
+    catch_unwind(AssertUnwindSafe(work)).ok()
+}
+
+/// The same for a request's future that shares its task with others.
+pub(crate) fn contained_future(work: impl Future<Output = ()>) -> impl Future<Output = ()> {
+    AssertUnwindSafe(work).catch_unwind().map(drop)
 }
 
 #[cfg(test)]

@@ -55,13 +55,11 @@ impl Pipeline {
         self.send(&request);
     }
 
-    /// The head of the next reply.
-    ///
-    /// # Panics
-    /// If no reply is owed, or the last body hasn't been read to its end.
+    /// The head of the next reply. It fails if none is owed, or the last body hasn't been read to its end.
     pub async fn head(&mut self) -> Result<Parts, HttpError> {
-        assert!(self.body.is_none(), "replies are read in turn");
-        let reply = self.replies.front_mut().expect("a reply is owed").await;
+        let next = self.replies.front_mut().filter(|_| self.body.is_none());
+        let out_of_turn = || HttpError::Broken("it was read out of turn".into());
+        let reply = next.ok_or_else(out_of_turn)?.await;
         self.replies.pop_front();
         let (head, body) = reply?.into_parts();
         let mut options = head.headers.get_all(CONNECTION).into_iter();

@@ -10,7 +10,7 @@ use super::DOCUMENTS_IN_MEMORY;
 use super::{Archive, Form, Item};
 
 /// No list is usable that is more periods behind the newest.
-const MAX_AGE: usize = DOCUMENTS_IN_MEMORY + STALE_PERIODS as usize;
+const MAX_AGE: u64 = DOCUMENTS_IN_MEMORY as u64 + STALE_PERIODS as u64;
 
 /// The periods whose maps are served, each with its map while that is in memory.
 #[derive(Default)]
@@ -23,8 +23,8 @@ impl Maps {
             self.0.entry(document.period()).or_default();
         }
         self.0.retain(|period, map| {
-            let age = document.period().0.saturating_sub(period.0) as usize;
-            map.take_if(|_| age >= DOCUMENTS_IN_MEMORY);
+            let age = document.period().since(*period);
+            map.take_if(|_| age >= DOCUMENTS_IN_MEMORY as u64);
             age <= MAX_AGE
         });
     }
@@ -51,8 +51,8 @@ impl Form {
 impl Archive {
     /// A start keeps only the newest documents in memory, though downloads of older maps may be under way.
     pub(super) fn note_older_maps(&self) {
-        let newest = self.newest().map_or(0, |it| it.period().0);
-        let is_usable = |it: &Period| it.0 + MAX_AGE as u64 >= newest && !self.is_in_memory(*it);
+        let newest = self.newest().map_or(Period(0), |it| it.period());
+        let is_usable = |it: &Period| newest.since(*it) <= MAX_AGE && !self.is_in_memory(*it);
         for period in self.periods().into_iter().filter(is_usable) {
             let stored = self.shared.disk.read(period);
             if let Ok(Ok(document)) = stored.map(|it| self.trust().verify(it)) {
@@ -64,7 +64,7 @@ impl Archive {
     /// An older document is taken to be like the newest, until it is read.
     pub(crate) fn has_map(&self, period: Period) -> bool {
         let newest = self.newest_period().unwrap_or_default();
-        let is_noted = period.0 + MAX_AGE as u64 >= newest.0;
+        let is_noted = newest.since(period) <= MAX_AGE;
         (self.shared.index().maps).has(if is_noted { period } else { newest })
     }
 

@@ -435,7 +435,7 @@ impl Archive {
         Some(self.shared.text(item, &document))
     }
 
-    /// Runs blocking work on the archive's thread, unless the caller has gone by then.
+    /// Runs blocking work on the archive's thread, unless the caller has gone by then. Its panic is the caller's alone.
     ///
     /// Every thread that handles a whole document keeps megabytes of heap afterwards, so one does all.
     pub async fn work<T: Send + 'static>(
@@ -448,11 +448,14 @@ impl Archive {
                 let _gone_meanwhile = sender.send(work(&archive));
             }
         })));
-        result.await.expect("the worker doesn't panic")
+        result.await.expect("the work has panicked")
     }
 
-    /// Passes on a panic of its thread, without which a server would stay up and build no reply.
+    /// Passes on a panic that has ended its thread or spoilt its state. A server would stay up and build no reply.
     pub(crate) fn assert_working(&self) {
+        let Shared { past, writing, .. } = &*self.shared;
+        let is_spoilt = past.is_poisoned() || writing.is_poisoned();
+        assert!(!is_spoilt, "a panic has left the archive half changed");
         self.send(None);
     }
 

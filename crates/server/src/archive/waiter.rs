@@ -46,9 +46,7 @@ impl Waiter {
         self.start(work, move |outcome| drop(sender.send(outcome)));
         let left = patience.saturating_sub(self.behind().unwrap_or_default());
         match result.recv_timeout(left) {
-            Err(RecvTimeoutError::Disconnected) => {
-                panic!("the thread that waits for the disk has panicked")
-            }
+            Err(RecvTimeoutError::Disconnected) => panic!("the work on the disk has panicked"),
             outcome => outcome.ok(),
         }
     }
@@ -81,10 +79,10 @@ impl Waiter {
         let unfinished = self.unfinished.clone();
         unfinished.times().push_back(Instant::now());
         let job = move || {
-            let outcome = work();
+            let outcome = crate::restart::contained(work);
             unfinished.times().pop_front();
             *unfinished.last_end() = Some(Instant::now());
-            deliver(outcome);
+            outcome.map(deliver);
         };
         jobs.send(Box::new(job)).expect("its thread doesn't panic");
     }

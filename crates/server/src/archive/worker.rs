@@ -5,6 +5,8 @@ use std::sync::{Arc, mpsc::Receiver};
 use lanternway_codec::{encode_annex, encode_from, encode_map, encode_with_lean};
 use lanternway_format::{Period, UnverifiedDocument, UnverifiedLean, parts::Map};
 
+use crate::restart::contained;
+
 use super::{
     replies::{Finished, Form, Item},
     shared::Shared,
@@ -46,7 +48,7 @@ impl Shared {
     ) {
         let mut jobs = Vec::from_iter(first);
         loop {
-            jobs.into_iter().for_each(|job| job());
+            jobs.into_iter().for_each(|job| _ = contained(job));
             if self.texts.has_spent() && self.writer.behind().is_none() {
                 let files = self.texts.clone();
                 self.writer.run(STALL, move || files.close_spent());
@@ -93,7 +95,7 @@ impl Shared {
             };
             Some(Finished::new(item.target, bytes.into_boxed_slice().into()))
         };
-        self.finish(item, finished());
+        self.finish(item, contained(finished).flatten());
     }
 
     fn build_list(

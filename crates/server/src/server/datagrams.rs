@@ -22,6 +22,7 @@ use super::pulls::Pulls;
 use super::questions::{Kind, Questions, Request};
 use super::scheduler::{Class, Party, Unqueued};
 use super::seats::Seats;
+use crate::restart::{contained, contained_future};
 
 struct Datagrams<'a> {
     pulls: &'a Pulls<'a>,
@@ -30,7 +31,7 @@ struct Datagrams<'a> {
     seats: &'a Seats,
 }
 
-/// A datagram that makes its handler panic costs the places in line, and doesn't end the server.
+/// A datagram that makes its handler panic costs only its own request. Any other panic costs the places in line.
 pub(super) async fn serve(
     port: &Arc<DatagramPort>,
     downloads: &Downloads,
@@ -82,25 +83,29 @@ async fn serve_until_a_panic(
         if is_slice {
             uplink.begin_slice();
         }
-        for (mut peer, bytes) in batch.datagrams().take_while(|_| has_read) {
+        let mut handle = |mut peer: Peer, bytes: &[u8]| {
             let incoming = Incoming::parse(bytes);
             if let Some(Incoming::Watch { question, token }) = incoming {
                 peer.is_proved = pulls.is_proved(peer, token);
                 let watch = datagrams.questions.watch(peer, *question);
-                watches.extend(watch.map(|it| it.right_future()));
+                watches.extend(watch.map(|it| contained_future(it).right_future()));
             } else if let Some(incoming) = incoming {
-                line.extend(datagrams.ask(peer, incoming, bytes.len()));
+                line.extend((datagrams.ask(peer, incoming, bytes.len())).map(contained_future));
                 // It goes, or joins the backlog, before the next is judged by that.
                 advance(&mut line);
             } else if let Some(pull) = Pull::parse(bytes) {
                 peer.is_proved = pulls.is_proved(peer, pull.token);
                 if peer.is_proved {
-                    transfers.extend(datagrams.pull(peer, pull));
+                    transfers.extend(datagrams.pull(peer, pull).map(contained_future));
                 } else {
-                    flights.extend(datagrams.first_flight(peer, pull, bytes.len()));
+                    let flight = datagrams.first_flight(peer, pull, bytes.len());
+                    flights.extend(flight.map(contained_future));
                     advance(&mut flights);
                 }
             }
+        };
+        for (peer, bytes) in batch.datagrams().take_while(|_| has_read) {
+            contained(|| handle(peer, bytes));
         }
         if is_slice {
             uplink.release();

@@ -3,7 +3,6 @@
 //! One thread still reads the port and keeps the line, so the order of turns is the same on any
 //! number of cores. It does a job itself whenever the workers have enough, so no queue forms here.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -76,7 +75,7 @@ impl Workers {
         unfinished.fetch_add(1, Relaxed);
         pool.spawn(move || {
             // Rayon would abort the process. The panic is printed, and ends the job's caller if it waits.
-            let _ = catch_unwind(AssertUnwindSafe(job));
+            crate::restart::contained(job);
             unfinished.fetch_sub(1, Relaxed);
         });
     }

@@ -288,3 +288,13 @@ async fn a_restarted_server_has_the_map_of_each_list_that_it_serves() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_period_that_can_be_named_is_only_lacking() {
+    let world = World::new(NOW, testing::prove_keys);
+    for form in [Form::List, Form::Map] {
+        let path = wire::in_form(&wire::snapshot_path(u64::MAX), form);
+        let reply = fetch(world.host.address, &path).await;
+        assert_eq!(reply.status(), StatusCode::NO_CONTENT);
+    }
+}

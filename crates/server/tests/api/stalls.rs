@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use http::StatusCode;
 use lanternway_format::Period;
-use lanternway_net::Clock;
-use lanternway_server::{Archive, Limits, Server};
+use lanternway_server::Limits;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tokio::time::{sleep, timeout};
 
@@ -126,14 +125,16 @@ async fn a_cache_whose_read_stalls_follows_names_the_disk_and_sends_snapshots_fo
 }
 
 #[tokio::test]
-async fn a_server_ends_when_its_archives_thread_has_panicked() {
-    let (test, folder) = (network_at(1, |_| {}), tempfile::tempdir().unwrap());
-    let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
-    let server = Server::bind(free_address(), archive.clone(), Limits::default()).unwrap();
-    let serving = tokio::spawn(server.serve(async |_| http::Response::default()));
-    tokio::spawn(async move { archive.work(|_| -> () { panic!("a bug") }).await });
-    let ended = timeout(PATIENCE, serving).await.expect("nothing noticed");
+async fn a_panic_on_the_archives_thread_costs_only_the_work_that_met_it() {
+    let test = network_at(2, |_| {});
+    let documents = chain(&test, 1..=2, relays(3));
+    let host = Host::open(&test, &documents, Limits::default());
+    let archive = host.archive.clone();
+    let caller = tokio::spawn(async move { archive.work(|_| -> () { panic!("a bug") }).await });
+    let ended = timeout(PATIENCE, caller).await.expect("nothing noticed");
     assert!(ended.unwrap_err().is_panic());
+    let delta = fetch(host.address, "/v1/update/1").await;
+    assert_rebuilds(&delta, Some(&documents[0]), &documents[1]);
 }
 
 #[tokio::test]

@@ -18,7 +18,7 @@ use lanternway_net::wire;
 use super::wanted::Wanted;
 use super::{FIRST_WINDOW_BYTES, Pulse, Route, Step};
 use crate::driver::{narrow, portal};
-use crate::machine::{Answer, Subject};
+use crate::machine::{Answer, Subject, Verdict};
 use crate::{Offence, driver::carrier};
 
 /// A connection that is being made.
@@ -32,6 +32,8 @@ pub(in crate::driver) struct Flow {
     /// Its round trip is the longer of the handshake and the wait for the first head.
     pub(super) pulse: Pulse,
     ignores_ranges: bool,
+    /// Whether a reply's body was left unread, so that no other can follow.
+    pub(super) is_spent: bool,
 }
 
 struct Asked {
@@ -42,6 +44,8 @@ struct Asked {
     /// For a delta.
     reader: Option<ReplyReader>,
     stage: Stage,
+    /// Whether it was made as to a file server, so that no other path is left to try.
+    is_last_path: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -87,6 +91,7 @@ impl Flow {
             } else {
                 Stage::Promised
             },
+            is_last_path: true,
         });
         flow
     }
@@ -98,6 +103,7 @@ impl Flow {
             is_used: false,
             pulse: Pulse::new(round_trip),
             ignores_ranges: false,
+            is_spent: false,
         }
     }
 
@@ -173,6 +179,7 @@ impl Flow {
             left: range,
             reader,
             stage: Stage::Head,
+            is_last_path: route.is_file_server,
         });
         Ok(())
     }
@@ -191,10 +198,14 @@ impl Flow {
                     if let (0, Some(sent)) = (self.pulse.brought_bytes, self.pulse.owed_from) {
                         self.pulse.round_trip = self.pulse.round_trip.max(sent.elapsed());
                     }
-                    self.handle_head(&head, route, subject)?
+                    self.handle_head(&head, subject)?
                 }
                 Some(_) => self.read_body(route, subject).await?,
             };
+            if let Some(Step::UnknownPath | Step::Refusal(_)) = step {
+                self.is_spent = true;
+                self.asked.clear();
+            }
             self.pulse.owed_from = (!self.is_idle()).then(Instant::now);
             if let Some(step) = step {
                 if let Step::Promise(wait) = step {
@@ -205,12 +216,7 @@ impl Flow {
         }
     }
 
-    fn handle_head(
-        &mut self,
-        head: &Parts,
-        route: &Route<'_>,
-        subject: Subject,
-    ) -> Result<Option<Step>, Offence> {
+    fn handle_head(&mut self, head: &Parts, subject: Subject) -> Result<Option<Step>, Offence> {
         portal::check_head(head.status, &head.headers)?;
         let asked = self.asked.front_mut().expect("a reply was owed");
         let (period, form) = match (head.status, subject) {
@@ -243,7 +249,7 @@ impl Flow {
             _ if status.is_client_error() && form == Form::Map => {
                 return Ok(Some(Step::lack(None)));
             }
-            StatusCode::NOT_FOUND if !route.is_file_server => return Ok(Some(Step::UnknownPath)),
+            StatusCode::NOT_FOUND if !asked.is_last_path => return Ok(Some(Step::UnknownPath)),
             _ => return Err(Offence::Status(status.as_u16())),
         }
         asked.stage = Stage::Promised;
@@ -303,21 +309,21 @@ impl Asked {
         let Some(answer) = self.reader.as_ref().and_then(ReplyReader::answer) else {
             return Ok(None);
         };
-        let is_subject = |it| matches!(subject, Subject::Delta { period, .. } if period == it);
-        Ok(Some(match &answer.kind {
-            AnswerKind::Busy { .. } => Step::Refusal(Answer::Busy(Vec::new())),
-            AnswerKind::Unchanged { newest } => {
-                Step::lack((*newest > 0).then_some(Period(*newest)))
+        let range = match &answer.kind {
+            AnswerKind::Blocks(blocks) => Some(blocks.range.clone()),
+            _ => None,
+        };
+        let verdict = Answer::from(answer.kind.clone()).to_range_of(Some(subject.period()));
+        Ok(Some(match verdict {
+            Verdict::Busy => Step::Refusal(Answer::Busy(Vec::new())),
+            Verdict::Lack(newest) => Step::lack(newest),
+            Verdict::Bytes(_) if range != Some(narrow(self.left.clone())) => {
+                return Err(Offence::WrongRange);
             }
-            AnswerKind::Blocks(blocks) if is_subject(blocks.outline.period) => {
-                if blocks.range != narrow(self.left.clone()) {
-                    return Err(Offence::WrongRange);
-                }
+            Verdict::Bytes(wait) => {
                 self.stage = Stage::Promised;
-                Step::Promise(Duration::from_millis(blocks.wait_ms.into()))
+                Step::Promise(wait)
             }
-            // Another period has begun.
-            _ => Step::lack(None),
         }))
     }
 }

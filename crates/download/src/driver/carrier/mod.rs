@@ -85,7 +85,7 @@ enum Step {
     End,
     /// The server is busy, or lacks the body.
     Refusal(Answer),
-    /// It may be a file server, which has only the snapshot in use.
+    /// It may be a file server, which has only the snapshot in use. The flow is spent.
     UnknownPath,
 }
 
@@ -219,6 +219,7 @@ impl<'a> Carrier<'a> {
         if self.wanted.bytes() == 0 && matches!(self.silent, Some(Silent::Flow(_))) {
             self.silent = None;
         }
+        self.flows.retain(|flow| !flow.is_spent);
         for flow in std::mem::take(&mut self.flows) {
             // A racer's first reply tells its speed, whether or not its bytes are still wanted.
             if flow.is_worth_keeping(&self.wanted) || self.is_pulling() && !flow.is_used {
@@ -318,10 +319,6 @@ impl<'a> Carrier<'a> {
                 self.flows.clear();
                 self.go_back();
             }
-            Happening::Streamed(index, Ok(Step::UnknownPath)) => {
-                self.flows.remove(index);
-                self.route.is_file_server = true;
-            }
             Happening::Streamed(_, Ok(Step::End)) if self.flow_bytes.is_some() => {
                 self.route.outbox.mailbox.line().handle_whole_short_flow();
             }
@@ -363,7 +360,8 @@ impl<'a> Carrier<'a> {
                     wire_bytes,
                 });
             }
-            Step::End | Step::UnknownPath => {}
+            Step::End => {}
+            Step::UnknownPath => self.route.is_file_server = true,
             Step::Refusal(answer) => return Some(answer),
         }
         None

@@ -34,6 +34,8 @@ enum Conduct {
     PausesAndFallsSilent,
     /// Its first connection pauses after 20 kB, and the others take this long to begin.
     Pauses(Duration, Duration),
+    /// Its first connection is silent after one reply, and then knows no snapshot's path. The others never answer.
+    ForgetsAfterSilence,
     SendsOtherRange,
     /// It states the right range and the greatest length, and sends more than that range.
     SendsTooMuch,
@@ -81,6 +83,18 @@ async fn serve(conduct: Conduct, far: DuplexStream, number: usize, asked: Asked)
         let (status, range) = match conduct {
             Conduct::IgnoresRanges => (200, 0..BODY_BYTES),
             Conduct::FileServer if request.starts_with("GET /v1/snapshot/") => (404, 0..1),
+            Conduct::ForgetsAfterSilence if request.starts_with("GET /v1/snapshot/") => {
+                if number > 0 {
+                    std::future::pending::<()>().await;
+                } else if sent_bytes > 0 {
+                    sleep(Duration::from_secs(5)).await;
+                }
+                if sent_bytes > 0 {
+                    (404, 0..1)
+                } else {
+                    (206, range)
+                }
+            }
             Conduct::SendsOtherRange => (206, range.start + 1..range.end),
             Conduct::Busy => (503, 0..1),
             _ => (206, range),
@@ -372,6 +386,14 @@ async fn once_a_silent_flow_has_gone_on_the_link_no_longer_keeps_flows_short() {
     .await;
     // Short flows to the end would be 27.
     assert!(run.asked.len() < 16, "{:?}", run.asked);
+    assert_eq!(run.missing_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_flow_that_goes_on_with_a_404_is_replaced_as_any_other_is() {
+    let wanted = [0..16_000, 100_000..116_000];
+    let run = run_with(Conduct::ForgetsAfterSilence, &wanted, None, None).await;
+    assert!(run.end.is_none(), "{:?}", run.end);
     assert_eq!(run.missing_bytes, 0);
 }
 
