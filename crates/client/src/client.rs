@@ -56,6 +56,11 @@ pub(crate) struct Held {
     pub shown: Lists,
     /// The period that was in use as of the last save. A switch since then is still to be stored.
     pub saved_in_use: Option<Period>,
+    /// The same for the latest list that was seen to have expired.
+    pub saved_expiry: Option<Period>,
+    /// Whether the program has asked for the list, or a download has ended. Until then it may still correct the
+    /// clock, so nothing that can't be undone follows from that.
+    pub is_asked: bool,
     pub saves: Queue,
     /// The document that requests name, while that is not the newest.
     pub earlier_base: Option<LeanDocument>,
@@ -94,8 +99,10 @@ impl Client {
             earlier_base,
             prefix,
             bucket,
+            expired,
             splits,
         } = found;
+        settings.clock.note_expiry(expired);
         settings.store = store;
         let is_base = |it: &LeanDocument| memory.base == Base::Earlier(Some(it.period()));
         let mut earlier_base = given.clone().filter(is_base).or(earlier_base);
@@ -104,6 +111,7 @@ impl Client {
             periods: Vec::new(),
             prefix: extent_of(prefix.as_ref()),
             bucket,
+            expired,
         };
         for stored in lists.current.iter().chain(&lists.next) {
             (settings.clock).handle_verified(settings.network.schedule(), stored.period());
@@ -129,6 +137,8 @@ impl Client {
             lists,
             shown: Lists::default(),
             saved_in_use: None,
+            saved_expiry: expired,
+            is_asked: false,
             saves: Queue::default(),
             earlier_base,
             memory,
@@ -153,7 +163,11 @@ impl Client {
             following: tokio::sync::RwLock::new(()),
         }));
         client.note_mirrors(&mut client.held_as_it_is());
-        given.into_iter().for_each(|given| client.adopt(given));
+        if let Some(given) = given {
+            client.adopt(given);
+            let now = client.now();
+            client.held().lists.switch(client.schedule(), now);
+        }
         // The first refresh reports it, if the fault lasts.
         client.save_blocking();
         client
@@ -167,13 +181,16 @@ impl Client {
 
     /// The same, where it isn't the program that asks.
     pub(crate) fn in_use(&self) -> Result<Directory, Unusable> {
-        let mut held = self.held();
-        while held.shown.current_period() != held.saved_in_use {
-            let in_use = held.shown.current_period();
+        self.held_as_it_is().is_asked = true;
+        let (mut held, clock) = (self.held(), &self.0.settings.clock);
+        while held.shown.current_period() != held.saved_in_use
+            || clock.expired() > held.saved_expiry
+        {
+            let due = (held.shown.current_period(), clock.expired());
             drop(held);
             self.save_switch();
             held = self.held();
-            held.saved_in_use = in_use;
+            (held.saved_in_use, held.saved_expiry) = due;
         }
         // Only when a clock that was ahead has been set right.
         if !held.saves.is_stalled && self.list_to_draw_from(&held.shown, held.guarded).is_some() {
@@ -200,6 +217,10 @@ impl Client {
 
     /// Holds a verified document. It comes into use with the next save.
     pub(crate) fn adopt(&self, document: LeanDocument) {
+        // It may have been verified before another download brought the news.
+        if self.held().trust.is_void(document.period()) {
+            return;
+        }
         let clock = &self.0.settings.clock;
         clock.handle_verified(self.schedule(), document.period());
         let mut held = self.held();
@@ -262,12 +283,17 @@ impl Client {
             .unwrap_or(caches)
     }
 
-    /// What is held, with the switch to the next document made if it is due. No clock undoes that.
+    /// What is held, with the switch to the next document made if it is due, and any expiry noted. No clock undoes those.
     pub(crate) fn held(&self) -> MutexGuard<'_, Held> {
         let mut held = self.held_as_it_is();
         let now = self.now();
-        held.lists.switch(self.schedule(), now);
-        held.shown.switch(self.schedule(), now);
+        if held.is_asked || !held.lists.is_next_unused {
+            held.lists.switch(self.schedule(), now);
+            held.shown.switch(self.schedule(), now);
+        }
+        if held.is_asked {
+            (self.0.settings.clock).note_expiry(held.lists.last_expired(self.schedule(), now));
+        }
         held
     }
 

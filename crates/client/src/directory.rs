@@ -55,9 +55,7 @@ impl Directory {
     /// The signed document. Where relays prove their keys it is only the map, unless the client holds
     /// [whole lists](crate::Builder::whole_lists).
     pub fn document(&self) -> Result<&LeanDocument, AgeError> {
-        self.network
-            .schedule()
-            .check_usable(self.period(), self.clock.now())?;
+        (self.clock).check_usable(self.network.schedule(), self.period())?;
         Ok(&self.document)
     }
 

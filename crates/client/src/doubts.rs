@@ -2,6 +2,7 @@
 //!
 //! The witnesses are asked first. That spares the authorities in the usual case, which is a slow machine.
 
+mod expiry;
 mod inquiry;
 mod testimony;
 
@@ -15,10 +16,8 @@ use crate::{
     Client, Via, WrongClock,
     time::{DATE_TOLERANCE, Judge, Moment, Settlement},
 };
+use inquiry::RETRY_INTERVAL;
 pub(crate) use inquiry::{LAST_PERIOD, Nothing, words};
-
-/// How soon the witnesses are asked again, if none answered.
-const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Client {
     /// It reads the clock anew, since any wait may outlast an outage or a sleep.
@@ -92,9 +91,14 @@ impl Client {
         began: Moment,
         newest: Option<Period>,
     ) -> (Option<WrongClock>, bool) {
+        self.hear_denials_of_expiry(report);
         self.hear_of_expiry(report).await;
-        let settled = self.hear_dispute(report).await;
+        let settled = self.hear_of_last_expiry(report).await;
+        let settled = self.hear_dispute(report).await.or(settled);
         let settled = settled.or_else(|| self.settled_time(report));
+        let is_answered = report.way.is_some() || report.stale_answers() > 0;
+        let was_answered = self.held().doubts.was_answered.max(Some(is_answered));
+        self.held().doubts.was_answered = was_answered;
         let heard = report.times.iter().map(|it| instant_of(it.heard)).max();
         let unheard = (heard.unwrap_or(began.instant)).saturating_duration_since(began.instant)
             + self.0.settings.clock.slept_since(began);
@@ -153,6 +157,10 @@ impl Client {
         doubted: impl FnOnce(Judge) -> Option<Timestamp>,
     ) -> Option<Timestamp> {
         let (poll, before) = (self.ask_the_time(&self.caches(None)).await, self.judge());
+        let heard = words(&poll);
+        if !heard.is_empty() && !heard.iter().any(|it| before.says_expiring(it.time)) {
+            self.held().doubts.was_answered = Some(true);
+        }
         let settled = match doubted(before) {
             Some(doubted) => self.settle_if_contested(&poll, doubted).await,
             None => None,
@@ -205,10 +213,13 @@ impl Client {
 
     /// Returns whether anything was given up.
     fn go_back_to(&self, time: Timestamp) -> bool {
-        let retreat = self.judge().retreat_to(time);
+        let (retreat, clock) = (self.judge().retreat_to(time), &self.0.settings.clock);
+        if (clock.expired()).is_some_and(|it| time <= self.schedule().usable_until(it)) {
+            clock.forget_expiry();
+        }
         if let Some(proven) = retreat.proven {
             tracing::warn!("the servers say that a list was signed early, so it proves no time");
-            self.0.settings.clock.limit_proven_time(proven);
+            clock.limit_proven_time(proven);
         }
         if let Some(last) = retreat.last_list {
             tracing::warn!("giving up a list of the far future");

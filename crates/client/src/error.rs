@@ -118,7 +118,7 @@ impl fmt::Display for NoList {
                 )?;
             }
             (None, Unusable::Age(age @ AgeError::Expired { until, now, .. }))
-                if !self.clock_checked =>
+                if !self.clock_checked && now > until =>
             {
                 write!(
                     f,

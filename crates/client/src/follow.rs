@@ -94,13 +94,18 @@ impl Client {
         let schedule = *self.schedule();
         let clock = self.0.settings.clock.clone();
         let (mut retries, mut watches) = (None, Watches::new(move || clock.machine_time()));
-        let mut cut_off_since = None;
+        let (mut cut_off_since, mut disputed) = (None, None);
         loop {
             self.reconsider_time().await;
-            if retries.is_none() {
+            if self.must_check_time(disputed) {
+                self.check_time(disputed, &watches, observe).await;
+                retries = None;
+            }
+            disputed = self.disputed_expiry();
+            if retries.is_none() && disputed.is_none() {
                 self.wait_for_fetch_ahead().await;
                 // A doubt has cut the wait short.
-                if self.doubts_time() {
+                if self.doubts_time() || self.disputed_expiry().is_some() {
                     continue;
                 }
             }
@@ -161,13 +166,75 @@ impl Client {
                     () = self.pause(now, now + quiet) => {}
                 }
             };
+            let set_back = self.sleep_while(|now| {
+                (self.disputed_expiry() <= disputed).then(|| now + schedule.length)
+            });
             tokio::select! {
                 biased;
                 () = watches.call() => {}
+                () = set_back => {}
                 () = self.0.new_sources.notified() => {}
                 _ = async { tokio::join!(biased; self.pause(now, retry), unmissed) } => {}
             }
         }
+    }
+
+    /// Whether to ask at once, though by the clock no list may be due: nobody has answered since the start, or an
+    /// expiry is disputed, and it isn't the one that servers were `asked_about`.
+    fn must_check_time(&self, asked_about: Option<Period>) -> bool {
+        let is_unheard = self.held().doubts.was_answered != Some(true);
+        is_unheard && self.now() < self.fetch_ahead_opens() || self.disputed_expiry() > asked_about
+    }
+
+    /// Asks until somebody answers.
+    async fn check_time(
+        &self,
+        asked_about: Option<Period>,
+        watches: &Watches,
+        observe: &mut impl FnMut(Result<Refresh, RefreshError>),
+    ) {
+        let (schedule, mut pacer) = (self.schedule(), Retries::default());
+        while self.must_check_time(asked_about) {
+            let attempt = self.present_try();
+            // The next list must not wait for this.
+            let left = match self.disputed_expiry() {
+                None => self.fetch_ahead_opens().since(self.now()),
+                Some(_) => self.0.settings.policy.time_limit,
+            };
+            let Ok((result, miss)) = timeout(left, self.download(attempt, watches)).await else {
+                return;
+            };
+            let (now, has_list) = (self.now(), result.is_ok());
+            observe(result);
+            if !matches!(miss, Miss::Unanswered | Miss::Busy) || !self.must_check_time(asked_about)
+            {
+                return;
+            }
+            let fraction = crate::random::random();
+            let retry = pacer.handle_miss(schedule, attempt, miss, now, has_list, fraction);
+            let opens = Some(self.fetch_ahead_opens()).filter(|_| has_list);
+            let end = opens.map_or(retry, |it| it.min(retry));
+            tokio::select! {
+                biased;
+                () = self.0.new_sources.notified() => {}
+                _ = timeout(end.since(now), self.sleep_until(end)) => {}
+            }
+        }
+    }
+
+    /// When clients begin to ask for the list after those that are held.
+    fn fetch_ahead_opens(&self) -> Timestamp {
+        (self.period_reached()).map_or(Timestamp(0), |it| {
+            pace::fetch_ahead_at(self.schedule(), it.next(), 0.0)
+        })
+    }
+
+    /// Waits until the first download has ended, and so has shown any clock that is too slow for the stored list.
+    #[doc(hidden)]
+    pub async fn first_download(&self) {
+        let period = self.schedule().length;
+        let is_open = |now| (self.held().doubts.was_answered.is_none()).then(|| now + period);
+        self.driven(self.sleep_while(is_open)).await;
     }
 
     /// Waits until a list of a later period than `period` is in use; with `None`, any list.
@@ -225,14 +292,17 @@ impl Client {
         let Some(newest) = newest.filter(|_| self.period_reached() == newest) else {
             return;
         };
-        if self.now() < schedule.valid_after(newest) {
-            self.sleep_unless_in_doubt(schedule.valid_after(newest))
-                .await;
-        }
+        let sleep_until = |time| {
+            self.sleep_while(move |now| {
+                let is_sure = !self.doubts_time() && self.disputed_expiry().is_none();
+                (now < time && is_sure).then_some(time)
+            })
+        };
+        sleep_until(schedule.valid_after(newest)).await;
         self.tidy_or_log().await;
         let share = crate::random::random::<f64>() * self.haste();
         let time = pace::fetch_ahead_at(schedule, newest.next(), share) - self.held().mirrors.lag;
-        self.sleep_unless_in_doubt(time).await;
+        sleep_until(time).await;
     }
 
     /// The next refresh warns, if the fault lasts.

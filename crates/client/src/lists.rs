@@ -22,6 +22,10 @@ impl Lists {
         self.newest().map(|newest| newest.period())
     }
 
+    pub fn oldest_period(&self) -> Option<Period> {
+        self.current_period().or(self.newest_period())
+    }
+
     pub fn current_period(&self) -> Option<Period> {
         self.current.as_ref().map(|current| current.period())
     }
@@ -50,6 +54,12 @@ impl Lists {
         if let Some(next) = self.next.take_if(is_usable) {
             self.current = Some(next);
         }
+    }
+
+    /// The latest period whose list has expired by `now`.
+    pub fn last_expired(&self, schedule: &Schedule, now: Timestamp) -> Option<Period> {
+        let periods = self.current.iter().chain(&self.next).map(|it| it.period());
+        periods.filter(|it| now > schedule.usable_until(*it)).max()
     }
 
     /// Drops the lists after `last`.

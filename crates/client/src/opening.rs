@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 
 use lanternway_download::Prefix;
 use lanternway_files::config::FileError;
-use lanternway_format::{LeanDocument, Timestamp, Trust};
+use lanternway_format::{LeanDocument, Period, Timestamp, Trust};
 
 use crate::lists::Lists;
 use crate::memory::{Base, Memory};
@@ -25,6 +25,7 @@ pub(crate) struct Found {
     pub earlier_base: Option<LeanDocument>,
     pub prefix: Option<Prefix>,
     pub bucket: Option<Bucket>,
+    pub expired: Option<Period>,
     pub splits: Splits,
 }
 
@@ -78,6 +79,7 @@ impl Found {
             earlier_base,
             prefix: store.load_prefix(),
             bucket: store.load_bucket(),
+            expired: store.load_expiry(),
             splits: store.load_splits(trust),
             store: Some(store),
         })

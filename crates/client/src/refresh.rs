@@ -61,14 +61,11 @@ impl Client {
     }
 
     async fn refresh_once(&self) -> Result<Refresh, RefreshError> {
+        self.held_as_it_is().is_asked = true;
         self.reconsider_time().await;
         let _downloading = self.0.downloading.lock().await;
         let _turn = self.turns().begin();
-        let present = || Try {
-            wanted: self.schedule().period_at(self.now()),
-            witnesses: Witnesses::ALL,
-            time_to_top: None,
-        };
+        let present = || self.present_try();
         let (began, first) = (self.0.settings.clock.moment(), present());
         let (mut via, mut report) = self.download_from_any(first, None).await;
         // What servers said before the top says nothing of the new period. Once is enough, or a link
@@ -89,7 +86,7 @@ impl Client {
         if has_gone_on {
             (via, report) = go_on(via, report).await;
         }
-        let newest = self.newest_period();
+        let (newest, wanted) = (self.newest_period(), present().wanted);
         let refresh = match self.conclude(via, report, began).await {
             // The save alone can take seconds.
             Ok(refresh) if !has_gone_on && is_outrun(&refresh.report) => {
@@ -98,12 +95,23 @@ impl Client {
             }
             refresh => refresh,
         };
-        // A list that has only now been given up kept the true one from being asked for.
-        if refresh.is_err() && self.newest_period() < newest {
+        // A list that has only now been given up, or found to have expired, kept the true one from being asked for.
+        if refresh.is_err() && (self.newest_period() < newest || present().wanted > wanted) {
             let (via, report) = self.download_from_any(present(), None).await;
             return self.conclude(via, report, began).await;
         }
         refresh
+    }
+
+    /// A download of the list in use. While an expiry is disputed it is for the next, so that many servers are heard.
+    pub(crate) fn present_try(&self) -> Try {
+        let disputed = self.disputed_expiry().and(self.newest_period());
+        Try {
+            wanted: (self.schedule().period_at(self.now()))
+                .max(disputed.map_or(Period(0), Period::next)),
+            witnesses: Witnesses::ALL,
+            time_to_top: None,
+        }
     }
 
     /// Also returns what the download found out about the wanted list.

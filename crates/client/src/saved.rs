@@ -15,6 +15,7 @@ pub(crate) struct Saved {
     /// The [extent](extent_of) of the unfinished download.
     pub prefix: Option<(Digest, usize)>,
     pub bucket: Option<Bucket>,
+    pub expired: Option<Period>,
 }
 
 /// What tells the start of one download from any other.

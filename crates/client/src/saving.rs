@@ -49,9 +49,13 @@ impl Client {
         done
     }
 
-    /// Stores what must not wait for another client: the start of a download, the bucket, and a switch.
+    /// Stores what must not wait for another client: the start of a download, the bucket, an expiry and a switch.
     fn save_without_lock(&self, saved: &mut Saved, store: &Store) -> Result<(), FileError> {
-        let held = self.held();
+        let mut held = self.held();
+        held.saved_expiry = self.0.settings.clock.expired();
+        let oldest = (saved.periods.iter().copied()).chain(held.lists.oldest_period());
+        let expired =
+            (oldest.min()).and_then(|oldest| held.saved_expiry.filter(|it| oldest <= *it));
         let (prefix, in_use) = (held.prefix.clone(), held.shown.current_period());
         // A list's file may be the only copy of evidence.
         let may_prune = held.splits.kept.is_empty();
@@ -59,6 +63,9 @@ impl Client {
         let base = held.base().map(|it| it.id());
         let bucket = held.mirrors.bucket.filter(|it| Some(it.base) == base);
         drop(held);
+        if saved.expired != expired && store.save_expiry(expired).is_ok() {
+            saved.expired = expired;
+        }
         if saved.bucket != bucket && store.save_bucket(bucket).is_ok() {
             saved.bucket = bucket;
         }
@@ -174,7 +181,7 @@ impl Client {
     ) -> Option<&'a LeanDocument> {
         lists.newest().filter(|newest| {
             guarded != Some(newest.period())
-                && self.now() <= self.schedule().usable_until(newest.period())
+                && !(self.0.settings.clock).has_expired(self.schedule(), newest.period())
         })
     }
 }

@@ -114,7 +114,7 @@ impl Client {
     /// them for one handshake only. A guard's first proof pins its id, and waits up to four seconds until that is
     /// stored. If it isn't by then, [`unsaved`](Self::unsaved) says so.
     pub fn keys_of(&self, target: &Target, proof: &[u8]) -> Result<EntryKeys, ProofError> {
-        self.schedule().check_usable(target.period, self.now())?;
+        (self.0.settings.clock).check_usable(self.schedule(), target.period)?;
         match target.expected {
             Expected::Listed(ref keys) => Ok(keys.clone()),
             Expected::Nothing => Err(ProofError::Unlisted(target.period)),

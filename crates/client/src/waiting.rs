@@ -144,7 +144,7 @@ impl Client {
             guards.usable(&directory).next().is_some()
         });
         let has_list = (held.shown.current_period())
-            .is_some_and(|period| self.now() <= self.schedule().usable_until(period));
+            .is_some_and(|period| !(self.0.settings.clock).has_expired(self.schedule(), period));
         // Where periods are short, a first list would expire in the wait, or leave no time to use it.
         let last_waits = self.now()..self.now() + 2 * PATIENCE;
         let is_urgent = (held.lists.newest_period())

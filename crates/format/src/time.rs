@@ -111,7 +111,8 @@ pub enum AgeError {
         now: Timestamp,
     },
     #[error(
-        "the document of period {period} has expired: it was usable until {until}, {STALE_PERIODS} periods past its validity, and the time is {now}"
+        "the document of period {period} has expired: it was usable until {until}, {STALE_PERIODS} periods past its validity, and {} {now}",
+        if now > until { "the time is" } else { "that time was seen to have passed, though the clock says" }
     )]
     Expired {
         period: Period,

@@ -9,15 +9,15 @@ use std::{
 use crate::{
     AnyDocument, Committee, Digest, Document, DocumentId, Endorsement, Epoch, Format, Handover,
     HandoverError, Height, KeyCertificate, Member, Network, Period, PublicKey, Purpose, Revoked,
-    Seat, Signature, Statement, Timestamp, Verified, Word, keys::verify_all_by_zip_215,
-    revocation::Revocations,
+    Seat, Signature, Statement, Timestamp, Verified, VoidPeriods, Voidings, Word,
+    keys::verify_all_by_zip_215, revocation::Revocations,
 };
 
 /// Signatures remembered as good. A key's certificate comes with all that it signs, and a whole
 /// batch of relays gets one receipt.
 const MAX_REMEMBERED_SIGNATURES: usize = 256;
 
-/// A network, with the hand-overs and revocations learned since its founding.
+/// A network, with the hand-overs, revocations and voidings learned since its founding.
 ///
 /// [`verify`](Self::verify) each new document, then [`learn`](Self::learn) from it.
 #[derive(Clone, Debug)]
@@ -27,6 +27,7 @@ pub struct Trust {
     /// By epoch; one more than `handovers`.
     committees: Vec<Arc<Committee>>,
     revocations: Revocations,
+    voidings: Arc<Voidings>,
     newest: Period,
     digest: Option<Digest>,
     height: Height,
@@ -44,6 +45,7 @@ impl Trust {
             network,
             handovers: Vec::new(),
             revocations: Revocations::default(),
+            voidings: Arc::default(),
             newest: Period(0),
             digest: None,
             height: Height::ZERO,
@@ -78,6 +80,12 @@ impl Trust {
         }
         if self.network.is_void(period) {
             return Err(VerifyError::Void(period));
+        }
+        if self.is_void(period) {
+            return Err(VerifyError::Voided {
+                period,
+                by: self.newest,
+            });
         }
         let (epoch, is_newer) = (body.epoch(), period > self.newest);
         if is_newer && epoch < self.committee().epoch() {
@@ -146,6 +154,18 @@ impl Trust {
         Ok(())
     }
 
+    /// Whether the network file declares this period void, or documents have said that of one after the newest.
+    ///
+    /// A reader's file may be older than the voiding. A document that [has lapsed](Self::has_lapsed) has no say, as it
+    /// could shut out all true ones.
+    pub fn is_void(&self, period: Period) -> bool {
+        let mut runs = self.voidings.0.keys();
+        self.network.is_void(period)
+            || period > self.newest
+                && runs.any(|it| (it.first..=it.last).contains(&period))
+                && !self.has_lapsed(&self.signatures, period)
+    }
+
     /// Checks that a document revokes only keys below one that the seat's identity key has certified.
     pub fn check_revocations<D: AnyDocument>(
         &self,
@@ -210,7 +230,7 @@ impl Trust {
         trust.extended_as_recorded(&document.body().handovers)
     }
 
-    /// Takes up the hand-overs and revocations of a document, if it is the newest so far.
+    /// Takes up the hand-overs, revocations and voidings of a document, if it is the newest so far.
     pub fn learn<D: AnyDocument>(&mut self, document: &Verified<D>) {
         let body = document.0.unverified_body();
         if body.period <= self.newest {
@@ -220,8 +240,15 @@ impl Trust {
             return;
         };
         let committee = &extended.committees[body.handovers.len()];
+        // A list can lack a run, if liars and voters with an old file were half of its votes.
+        let mut voidings = body.voidings.clone();
+        let is_ahead = |(run, _): &(&VoidPeriods, _)| {
+            run.last > body.period && self.is_void(run.first.max(body.period.next()))
+        };
+        voidings.0.extend(self.voidings.0.iter().filter(is_ahead));
         *self = Self {
             revocations: Revocations::of(body, committee, &self.revocations),
+            voidings: Arc::new(voidings),
             newest: body.period,
             digest: Some(document.0.digest()),
             height: body.height,
@@ -479,6 +506,8 @@ pub enum VerifyError {
     Times(Period),
     #[error("the network file declares period {0} void")]
     Void(Period),
+    #[error("the list of period {by} declares period {period} void")]
+    Voided { period: Period, by: Period },
     #[error(
         "it is signed by the authorities of epoch {got}, who have handed over to epoch {known}"
     )]

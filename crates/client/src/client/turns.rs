@@ -110,8 +110,10 @@ impl Client {
         let is_unread = turns.state().stored.is_none();
         let found = (store.filter(|_| is_unread)).and_then(|it| it.load_roster().ok());
         let in_use = self.held().lists.current_period();
-        let has_list =
-            in_use.is_some_and(|it| self.schedule().check_usable(it, self.now()).is_ok());
+        let has_list = in_use.is_some_and(|it| {
+            self.now() >= self.schedule().valid_after(it)
+                && !(self.0.settings.clock).has_expired(self.schedule(), it)
+        });
         let mut state = turns.state();
         if let Some(found) = found {
             (state.roster, state.stored) = (found.clone(), Some(found));

@@ -1,5 +1,7 @@
 //! Asking servers and authorities for the time.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use lanternway_download::{
     self as download, Caches, Job, Offence, Policy, Receiver, Rejection, Report, ServerTime,
@@ -11,6 +13,8 @@ use crate::{Client, time::Word};
 
 /// To a client that names this, every server answers only with its time. It tells nothing of the client.
 pub(crate) const LAST_PERIOD: Period = Period(u32::MAX as u64);
+/// How soon the witnesses are asked again, if none answered.
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
 /// What each server of a download has said, as of now.
 pub(crate) fn words(report: &Report) -> Vec<Word> {
@@ -24,6 +28,14 @@ pub(crate) fn words(report: &Report) -> Vec<Word> {
         Word { time, newest }
     };
     Vec::from_iter(report.times.iter().map(word))
+}
+
+/// The times among those that the path can't have written, the earliest first.
+pub(super) fn sealed_times(report: &Report) -> Vec<Timestamp> {
+    let sealed = report.times.iter().filter(|it| it.is_sealed);
+    let mut times = Vec::from_iter(sealed.map(brought_forward));
+    times.sort_unstable();
+    times
 }
 
 fn brought_forward(said: &ServerTime) -> Timestamp {
@@ -54,9 +66,7 @@ impl Client {
         // The file's and the list's apart, or an authority that has moved would count twice.
         for caches in known {
             let poll = self.ask_the_time(&caches.authorities_only()).await;
-            let sealed = poll.times.iter().filter(|it| it.is_sealed);
-            let mut times = Vec::from_iter(sealed.map(brought_forward));
-            times.sort_unstable();
+            let times = sealed_times(&poll);
             if times.len() > too_few {
                 return Some(times[times.len() / 2]);
             }

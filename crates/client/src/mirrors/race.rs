@@ -301,8 +301,8 @@ impl Client {
         report.denials > (report.failed_witnesses).min(self.network().founders().liars())
     }
 
-    /// Whether two sources, or the only one that the user allows, have the stale list that is held and no other.
-    fn is_agreed(&self, vouchers: usize) -> bool {
+    /// Whether so many are two sources, or the only one that the user allows.
+    pub(crate) fn is_agreed(&self, vouchers: usize) -> bool {
         let named = self.held().mirrors.named.len();
         let allowed = (self.0.settings.only.as_ref()).map_or(2, |it| it.len() + named);
         vouchers >= allowed.clamp(1, 2)

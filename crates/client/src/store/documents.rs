@@ -53,7 +53,7 @@ impl Store {
                 let schedule = trust.network().schedule();
                 let is_marked = fs::exists(&self.unused_path(newest));
                 let is_early = now < schedule.valid_after(newest);
-                if is_early || is_marked && now > schedule.usable_until(newest) {
+                if is_early || is_marked {
                     // A base is kept after a later list has come into use, and so is no sign that none has.
                     let may_be_used =
                         |it: &LeanDocument| is_marked || base != Base::Earlier(Some(it.period()));

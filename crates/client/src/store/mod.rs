@@ -7,18 +7,18 @@
 //! | `split-N`, `split-N.unconfirmed` | A list that is kept as evidence |
 //! | `partial` | The [start of a download](partial) that was cut short |
 //! | `bucket` | What mirrors have been told of the list held |
+//! | `expired` | The latest period whose list was seen to have expired |
 //! | `lock` | Nothing. It is locked while guards are read, drawn and written |
 
-mod bucket;
 mod chain;
 mod changes;
 mod documents;
 mod guards;
 mod names;
+mod notes;
 mod partial;
 mod records;
 mod splits;
-mod turns;
 
 use std::io;
 use std::path::{Path, PathBuf};

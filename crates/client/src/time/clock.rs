@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use lanternway_format::{Period, Schedule, Timestamp};
+use lanternway_format::{AgeError, Period, Schedule, Timestamp};
 use lanternway_net::time::Instant;
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
@@ -17,6 +17,8 @@ pub(crate) struct Clock {
     machine: Arc<dyn Fn() -> Timestamp + Send + Sync>,
     /// A time that had been reached at an instant. It advances with the monotonic clock.
     proven: Arc<Mutex<(Timestamp, Instant)>>,
+    /// The latest period whose list was seen to have expired. No clock that is set back undoes that.
+    expired: Arc<Mutex<Option<Period>>>,
     jumps: Arc<Jumps>,
 }
 
@@ -39,6 +41,7 @@ impl Clock {
         Self {
             machine,
             proven,
+            expired: Arc::default(),
             jumps: Arc::default(),
         }
     }
@@ -92,6 +95,41 @@ impl Clock {
     /// Takes back whatever documents have proved beyond `time`.
     pub fn limit_proven_time(&self, time: Timestamp) {
         self.revise(|proven| proven.min(time));
+    }
+
+    /// Whether the list of this period may be used now. An expiry that this finds is remembered.
+    pub fn check_usable(&self, schedule: &Schedule, period: Period) -> Result<(), AgeError> {
+        let (now, until) = (self.now(), schedule.usable_until(period));
+        if now > until {
+            self.note_expiry(Some(period));
+        }
+        match Some(period) <= self.expired() {
+            true => Err(AgeError::Expired { period, until, now }),
+            false => schedule.check_usable(period, now),
+        }
+    }
+
+    /// Whether that list has expired, or was seen to have. Nothing is remembered.
+    pub fn has_expired(&self, schedule: &Schedule, period: Period) -> bool {
+        self.now() > schedule.usable_until(period) || Some(period) <= self.expired()
+    }
+
+    pub fn expired(&self) -> Option<Period> {
+        *self.expiry()
+    }
+
+    pub fn note_expiry(&self, period: Option<Period>) {
+        let mut expired = self.expiry();
+        *expired = period.max(*expired);
+    }
+
+    /// Lets the clock alone decide again.
+    pub fn forget_expiry(&self) {
+        *self.expiry() = None;
+    }
+
+    fn expiry(&self) -> MutexGuard<'_, Option<Period>> {
+        self.expired.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn revise(&self, revise: impl FnOnce(Timestamp) -> Timestamp) {

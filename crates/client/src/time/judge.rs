@@ -137,6 +137,18 @@ impl Judge {
         Vec::from_iter(times.filter(|_| now < top && top <= expiry))
     }
 
+    /// Whether the clock is slow by this `time`, and the newest list will have expired by the next download.
+    pub(crate) fn says_expiring(&self, time: Timestamp) -> bool {
+        let expiry = self.newest.map(|it| self.schedule.usable_until(it));
+        time > self.now() + DATE_TOLERANCE
+            && expiry.is_some_and(|it| self.now() <= it && it < time + self.schedule.length)
+    }
+
+    /// Whether `some` of `all` servers are most of them, and more than can be liars.
+    pub(crate) fn are_enough(&self, some: usize, all: usize) -> bool {
+        some > (all / 2).max(self.liars)
+    }
+
     /// How far a slow client moves on towards another's `time`: no further than its newest list's top, so that
     /// nobody's word can take a list away.
     pub fn towards(&self, time: Timestamp) -> Option<Timestamp> {

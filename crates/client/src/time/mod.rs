@@ -5,7 +5,7 @@
 //! every true list until its date, and the time that it proves would run on after that.
 //!
 //! So evidence has three ranks. Any server's word may raise a doubt, the witnesses' can end one, and only
-//! the authorities' sets the client back. [`Judge`] weighs it all, with no clock and no I/O. [`doubts`](crate::doubts)
+//! the authorities' sets the client back, or on beyond its newest list. [`Judge`] weighs it all, with no clock and no I/O. [`doubts`](crate::doubts)
 //! does the asking, and acts on its verdicts.
 
 mod clock;

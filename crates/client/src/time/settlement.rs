@@ -8,6 +8,10 @@ use lanternway_net::time::Instant;
 pub(crate) struct Doubts {
     /// Until then the witnesses aren't asked again.
     pub next_poll: Option<Instant>,
+    /// The same for the question whether the newest list has expired, which must not wait for the other.
+    pub next_expiry_poll: Option<Instant>,
+    /// Whether any source has answered since the client started. `None` until a download has ended.
+    pub was_answered: Option<bool>,
     pub settlement: Option<Settlement>,
 }
 

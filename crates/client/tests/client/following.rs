@@ -45,6 +45,7 @@ fn all_use(clients: &[Client], period: u64) -> bool {
 async fn clients_fetch_ahead_over_the_window_and_all_switch_at_the_top() {
     let (world, links, start) = (World::new([address(0)]), Links::default(), Instant::now());
     let cache = links.put(0, Cache::new(&world.up_to(u64::MAX), Honest));
+    world.await_window().await;
     let clients = followers(&world, &links, 60);
     for period in 101..=103 {
         world
@@ -74,6 +75,7 @@ async fn clients_fetch_ahead_over_the_window_and_all_switch_at_the_top() {
 async fn a_document_that_comes_at_its_deadline_is_still_in_use_at_the_top() {
     let (world, links) = (World::new([address(0)]), Links::default());
     links.put(0, Cache::new(&world.up_to(100), Honest));
+    world.await_window().await;
     let clients = followers(&world, &links, 30);
     world
         .sleep_until(world.test.network.schedule().deadline(Period(101)))
@@ -209,6 +211,7 @@ async fn silent_guards_behind_a_proxy_do_not_keep_the_list_past_its_top() {
         tokio::spawn(client.clone().follow());
         client
     };
+    world.await_window().await;
     let clients = Vec::from_iter((0..100).map(start));
     // Until two patiences before the top, a slow tunnel may be the cause, and shows no witness the client.
     let last_call = world.top_of(101) - Policy::TUNNELLED.patience * 2;

@@ -391,7 +391,12 @@ async fn an_expired_map_draws_the_same_requests_from_both_kinds_of_client() {
 async fn a_fast_clock_is_named_where_there_are_maps_and_the_list_is_there_once_it_is_set_right() {
     use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
     let stage = Stage::new(|_| true);
+    let dated = Cache {
+        dated: Some((0, 0)),
+        ..stage.cache.clone()
+    };
     for builder in [stage.client(), stage.client().whole_lists()] {
+        stage.links.put(0, stage.cache.clone());
         let (world, ahead) = (stage.world.clone(), Arc::new(AtomicU32::new(10)));
         let periods = ahead.clone();
         let clock = move || world.now() + periods.load(Relaxed) * crate::world::PERIOD;
@@ -399,6 +404,8 @@ async fn a_fast_clock_is_named_where_there_are_maps_and_the_list_is_there_once_i
         let refusal = client.refresh().await.unwrap_err().to_string();
         assert!(refusal.contains("ahead"), "{refusal}");
         ahead.store(0, Relaxed);
+        stage.links.put(0, dated.clone());
+        assert_eq!(client.refresh().await.unwrap().via, Via::Unchanged);
         assert_eq!(client.directory().unwrap().period(), Period(100));
     }
 }

@@ -84,7 +84,9 @@ async fn idle(stage: &Stage) -> (Client, Arc<[AtomicU32; 2]>) {
 
 #[tokio::test(start_paused = true)]
 async fn an_idle_client_wakes_a_few_times_in_half_an_hour() {
-    let (client, clock) = idle(&Stage::new(HOUR, 10..11)).await;
+    let stage = Stage::new(HOUR, 10..11);
+    stage.serve(10..11, &holding(&[&stage.list(100, &[], 0..9)]), NO_QUEUE);
+    let (client, clock) = idle(&stage).await;
     tokio::spawn(async move { client.directory_after(Some(Period(100))).await });
     let mut wakings = 0;
     for _ in 0..1800 {

@@ -59,6 +59,16 @@ impl World {
         tokio::time::sleep(time.since(self.now())).await;
     }
 
+    /// Waits until clients begin to ask for list 101. One that starts before then first asks for the time.
+    pub async fn await_window(&self) {
+        let opens = lanternway_download::pace::fetch_ahead_at(
+            self.test.network.schedule(),
+            Period(101),
+            0.0,
+        );
+        self.sleep_until(opens).await;
+    }
+
     pub fn top_of(&self, period: u64) -> Timestamp {
         self.test.network.schedule().valid_after(Period(period))
     }

@@ -22,6 +22,8 @@ use crate::output::Output;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Only Linux says when the machine has slept or its clock was set, and the file must not outlast its list.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long `follow` keeps a stored list back until servers have told the time. A guard or two may be silent.
+const FIRST_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Options {
@@ -132,8 +134,7 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
         None => false,
     };
     // The wait for the annex may have outlasted the list.
-    let schedule = client.network().schedule();
-    let is_usable = |list: &LeanDocument| client.now() <= schedule.usable_until(list.period());
+    let is_usable = |list: &LeanDocument| client.now() <= client.expiry_of(list.period());
     let Some(document) = delivered.filter(is_usable) else {
         withdraw_if_expired(out.as_ref()).await?;
         anyhow::bail!("the list expired before it could be delivered");
@@ -191,6 +192,9 @@ pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {
         }
     };
     let deliver_lists = async {
+        // Any failure comes again below.
+        let _ = withdraw_if_expired(out.as_ref()).await;
+        let _ = tokio::time::timeout(FIRST_WAIT, client.first_download()).await;
         loop {
             match deliver_each(&client, out.as_ref(), &delivered, output).await {
                 Err(error) if error.is::<Held>() => tracing::warn!("{error:#}; trying again"),
@@ -227,17 +231,17 @@ async fn deliver_each(
     output: &Output,
 ) -> anyhow::Result<Infallible> {
     let mut period = None;
-    let mut expiry = out.and_then(Out::expiry);
+    let mut listed = out.and_then(Out::listed);
     loop {
-        if expiry.is_some_and(|expiry| client.now() > expiry) {
+        if listed.is_some_and(|it| client.now() > client.expiry_of(it)) {
             withdraw_if_expired(out).await?;
             // If the clock was ahead, the same list comes back into use when it is set right. And
             // another program may have written a newer one.
-            (period, expiry) = (None, out.and_then(Out::expiry));
+            (period, listed) = (None, out.and_then(Out::listed));
         }
         let expired = async {
-            match expiry {
-                Some(expiry) => client.sleep_until(expiry + Duration::from_millis(1)).await,
+            match listed {
+                Some(period) => client.expired(period).await,
                 None => std::future::pending().await,
             }
         };
@@ -254,7 +258,7 @@ async fn deliver_each(
             .directory()
             .map_or(directory.period(), |it| it.period());
         period = Some(document.period().min(own));
-        expiry = Some(client.network().schedule().usable_until(document.period()));
+        listed = Some(document.period());
         let summary = summarize(client, &document);
         let followed = Followed {
             summary: &summary,

@@ -21,7 +21,7 @@ use lanternway_client::Client;
 use lanternway_files::fs::is_same_file;
 use lanternway_files::{Draft, Lock, config};
 use lanternway_format::limits::{MAX_ANNEX_BYTES, MAX_DOCUMENT_BYTES};
-use lanternway_format::{Digest, Document, LeanDocument, Period, Timestamp, Trust, UnverifiedLean};
+use lanternway_format::{Digest, Document, LeanDocument, Period, Trust, UnverifiedLean};
 use tokio::io::AsyncWriteExt as _;
 
 use self::mounted::Mounted;
@@ -156,21 +156,20 @@ impl Out<'_> {
         }
     }
 
-    /// When the list in the file expires. A void one always has, and so has a part of one.
-    pub fn expiry(&self) -> Option<Timestamp> {
-        if Mounted::is_unfinished(self.path) {
-            return Some(Timestamp(0));
+    /// The period of the list in the file. That of a part of one is zero.
+    pub fn listed(&self) -> Option<Period> {
+        match Mounted::is_unfinished(self.path) {
+            true => Some(Period(0)),
+            false => self.period(),
         }
-        let (network, period) = (self.client.network(), self.period()?);
-        Some(match network.is_void(period) {
-            true => Timestamp(0),
-            false => network.schedule().usable_until(period),
-        })
     }
 
     /// Removes the file and its annex, if the list that is in it now has expired.
     pub async fn withdraw_if_expired(&self) -> anyhow::Result<()> {
-        let is_expired = || self.expiry().is_some_and(|end| self.client.now() > end);
+        let is_expired = || {
+            self.listed()
+                .is_some_and(|it| self.client.now() > self.client.expiry_of(it))
+        };
         while is_expired() {
             // The list goes even if its annex can't.
             let annex = Removal::prepare(&annex_beside(self.path)).await;
@@ -253,8 +252,10 @@ impl Out<'_> {
     /// folder may have failed to take it, or another client may have written it.
     fn later_than(&self, own: &LeanDocument) -> Option<LeanDocument> {
         let (network, now) = (self.client.network(), self.client.now());
-        let is_later =
-            |it: Period| it > own.period() && network.schedule().check_usable(it, now).is_ok();
+        let is_later = |it: Period| {
+            it > own.period()
+                && (network.schedule().valid_after(it)..=self.client.expiry_of(it)).contains(&now)
+        };
         self.period().filter(|period| is_later(*period))?;
         let written = self.read().filter(|it| is_later(it.period()))?;
         Trust::new(network.clone()).verify(written).ok()

@@ -492,6 +492,27 @@ fn what_a_kill_leaves_in_a_mounted_file_does_not_begin_as_a_list_and_goes_at_the
     }
 }
 
+/// After a power cut, the first byte could otherwise be on the disk without the rest.
+#[test]
+#[ignore = "needs unshare and strace"]
+fn a_mounted_file_is_synced_before_its_first_byte() {
+    let site = Site::new(HOUR);
+    let dir = site.folder.path();
+    site.publish(10, 5);
+    fs::write(dir.join("list.txt"), "").unwrap();
+    let script = format!(
+        "mount --bind list.txt list.txt && exec strace -f -qq -P list.txt -o calls \
+         -e write,fsync,fdatasync \"$0\" {FETCH}"
+    );
+    let mut container = Command::new("unshare");
+    container.args(["--map-root-user", "--mount", "sh", "-c", &script]);
+    container.arg(crate::support::PROGRAM).current_dir(dir);
+    assert!(container.output().unwrap().status.success());
+    let calls = fs::read_to_string(dir.join("calls")).unwrap();
+    let are_syncs = Vec::from_iter(calls.lines().map(|it| it.contains("sync(")));
+    assert!(are_syncs.ends_with(&[false, true, false, true]), "{calls}");
+}
+
 /// No program can prevent it: see "A kill while a mounted file is written" in docs/proven-limits.md.
 #[test]
 #[ignore = "needs unshare and strace"]

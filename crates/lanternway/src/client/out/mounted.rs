@@ -69,6 +69,7 @@ impl Mounted {
         self.0.set_len(0)?;
         let (first, rest) = text.split_at(text.len().min(1));
         let written = (self.write_at(1, rest))
+            .and_then(|()| self.0.sync_data())
             .and_then(|()| self.write_at(0, first))
             .and_then(|()| self.0.sync_all());
         written.inspect_err(|_| drop(self.0.set_len(0)))

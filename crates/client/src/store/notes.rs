@@ -1,0 +1,51 @@
+//! The small files that exist only while they have something to say.
+
+use lanternway_files::config::FileError;
+use lanternway_format::Period;
+use serde::Serialize;
+
+use super::{Store, remove};
+use crate::{known_mirrors::Bucket, roster::Roster};
+
+/// While a client that is behind has asked a mirror, and got no current list.
+const BUCKET_FILE: &str = "bucket";
+/// While the folder has a list that was seen to have expired.
+const EXPIRY_FILE: &str = "expired";
+/// From a client's first [errand](crate::Errand) until it has a usable list.
+const TURNS_FILE: &str = "guard-turns";
+
+impl Store {
+    pub fn load_bucket(&self) -> Option<Bucket> {
+        self.load_record(BUCKET_FILE).ok()??
+    }
+
+    pub fn save_bucket(&self, bucket: Option<Bucket>) -> Result<(), FileError> {
+        self.save_note(BUCKET_FILE, &bucket)
+    }
+
+    pub fn load_expiry(&self) -> Option<Period> {
+        self.load_record(EXPIRY_FILE).ok()??
+    }
+
+    pub fn save_expiry(&self, period: Option<Period>) -> Result<(), FileError> {
+        self.save_note(EXPIRY_FILE, &period)
+    }
+
+    pub fn load_roster(&self) -> Result<Roster, FileError> {
+        Ok(self.load_record(TURNS_FILE)?.unwrap_or_default())
+    }
+
+    pub fn save_roster(&self, roster: &Roster) -> Result<(), FileError> {
+        self.save_note(TURNS_FILE, roster)
+    }
+
+    fn save_note<T>(&self, name: &str, note: &T) -> Result<(), FileError>
+    where
+        T: Default + PartialEq + Serialize,
+    {
+        match *note == T::default() {
+            true => remove(&self.folder.join(name)),
+            false => self.draft_record(name, note)?.commit().map(drop),
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! Lists that have expired or are void, though the clock or the network file doesn't say so.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+
+use lanternway_client::{Builder, Client};
+use lanternway_format::testing::entry;
+use lanternway_format::{Document, Height, Period, Timestamp, VoidPeriods};
+use tokio::time::sleep;
+
+use crate::scripted::*;
+
+const GUARD: std::ops::Range<u16> = 0..1;
+const FALLBACKS: std::ops::Range<u16> = 10..13;
+const AUTHORITIES: std::ops::Range<u16> = AUTHORITY..AUTHORITY + 9;
+
+/// A machine whose folder has the list of period 100.
+struct Machine {
+    stage: Stage,
+    folder: tempfile::TempDir,
+    hours_ahead: Arc<AtomicI64>,
+}
+
+impl Machine {
+    fn new() -> Self {
+        let machine = Self {
+            stage: Stage::new(HOUR, FALLBACKS),
+            folder: tempfile::tempdir().unwrap(),
+            hours_ahead: Arc::default(),
+        };
+        machine
+            .builder()
+            .holding(machine.list(100))
+            .build()
+            .unwrap();
+        machine
+    }
+
+    /// The same, switched on in period 107 with the time of its last run.
+    async fn with_an_old_clock() -> Self {
+        let machine = Self::new();
+        sleep(7 * HOUR).await;
+        machine.set_clock(-7);
+        machine
+    }
+
+    fn list(&self, period: u64) -> Document {
+        self.stage.list(period, &[cache(0, true)], 0..9)
+    }
+
+    fn serve(&self, servers: std::ops::Range<u16>, period: u64) {
+        (self.stage).serve(servers, &holding(&[&self.list(period)]), NO_QUEUE);
+    }
+
+    fn set_clock(&self, hours_ahead: i64) {
+        self.hours_ahead.store(hours_ahead, Relaxed);
+    }
+
+    fn builder(&self) -> Builder {
+        let (stage, hours) = (self.stage.clone(), self.hours_ahead.clone());
+        let clock = move || {
+            Timestamp((stage.now().0).saturating_add_signed(hours.load(Relaxed) * 3_600_000))
+        };
+        let builder = self.stage.client().clock(clock).blocking_on_saves();
+        builder.state_dir(self.folder.path())
+    }
+
+    fn start(&self) -> Client {
+        self.builder().build().unwrap()
+    }
+
+    fn asked(&self) -> Vec<u16> {
+        Vec::from_iter(self.stage.requests.lock().unwrap().drain(..).map(|it| it.0))
+    }
+}
+
+fn in_use(client: &Client) -> Option<u64> {
+    client.directory().ok().map(|it| it.period().0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_client_learns_at_its_start_that_its_list_has_expired() {
+    for link_comes_after in [Duration::ZERO, 20 * SECOND] {
+        let machine = Machine::with_an_old_clock().await;
+        let client = machine.start();
+        let following = tokio::spawn(client.clone().follow());
+        sleep(link_comes_after).await;
+        for servers in [GUARD, FALLBACKS, AUTHORITIES] {
+            machine.serve(servers, 107);
+        }
+        sleep(link_comes_after + 2 * SECOND).await;
+        assert_ne!(in_use(&client), Some(100));
+        assert_eq!(client.newest_period(), Some(Period(107)));
+        following.abort();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_a_right_clock_that_costs_one_question_to_one_guard() {
+    let machine = Machine::new();
+    for servers in [GUARD, FALLBACKS, AUTHORITIES] {
+        machine.serve(servers, 100);
+    }
+    let _ = tokio::time::timeout(HOUR / 2, machine.start().follow()).await;
+    assert_eq!(machine.asked(), [0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_that_is_cut_off_does_not_keep_a_slow_clock_on_an_expired_list() {
+    for authorities in [AUTHORITIES, 0..0] {
+        let machine = Machine::with_an_old_clock().await;
+        machine.serve(GUARD, 100);
+        machine.serve(FALLBACKS, 107);
+        machine.serve(authorities, 107);
+        let client = machine.start();
+        refresh(&client).await;
+        assert_ne!(in_use(&client), Some(100));
+        assert_eq!(client.newest_period(), Some(Period(107)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_an_outage_a_slow_clock_has_no_list_and_none_after_a_restart() {
+    for (authorities, asks_one_server) in [(5, false), (0, false), (5, true)] {
+        let machine = Machine::with_an_old_clock().await;
+        for servers in [GUARD, FALLBACKS, AUTHORITY..AUTHORITY + authorities] {
+            machine.serve(servers, 100);
+        }
+        let client = match asks_one_server {
+            true => machine.builder().only(url(10).parse().unwrap()),
+            false => machine.builder(),
+        };
+        let error = client.build().unwrap().refresh().await.unwrap_err();
+        assert!(error.to_string().contains("clock is behind"), "{error}");
+        assert_eq!(in_use(&machine.start()), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_expires_on_time_under_a_clock_that_is_an_hour_slow() {
+    let machine = Machine::new();
+    for servers in [GUARD, FALLBACKS, AUTHORITIES] {
+        machine.serve(servers, 100);
+    }
+    sleep(HOUR).await;
+    machine.set_clock(-1);
+    let client = machine.start();
+    tokio::spawn(client.clone().follow());
+    (machine
+        .stage
+        .sleep_until(machine.stage.top_of(104) - SECOND))
+    .await;
+    assert_eq!(in_use(&client), Some(100));
+    sleep(3 * SECOND).await;
+    assert_eq!(in_use(&client), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_liars_nor_the_path_take_a_list_away_or_move_the_time() {
+    for (authorities, is_forged) in [(AUTHORITIES, false), (0..0, false), (0..0, true)] {
+        let stage = Stage::with(HOUR, FALLBACKS, |file| {
+            file.sealing_keys.retain(|_, _| !is_forged);
+        });
+        let list = stage.list(100, &[cache(0, !is_forged)], 0..9);
+        let (content, late) = (holding(&[&list]), stage.top_of(110));
+        stage.serve(authorities, &content, NO_QUEUE);
+        stage.serve(FALLBACKS, &content, NO_QUEUE);
+        for number in [0, 10, AUTHORITY] {
+            let content = content.clone();
+            stage.put(number, move |call| {
+                answer(call, number, late, content.clone(), NO_QUEUE)
+            });
+        }
+        if is_forged {
+            stage.forge_date(0..13, late);
+            stage.forge_date(AUTHORITIES, late);
+        }
+        let client = stage.client().holding(list).build().unwrap();
+        assert_eq!(refresh(&client).await.0, Some(100));
+        assert_eq!(client.now(), stage.now());
+        // A liar sends the client to the others once a period.
+        stage.requests.lock().unwrap().clear();
+        refresh(&client).await;
+        assert_eq!(stage.requests.lock().unwrap().len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_set_back_brings_no_expired_list_back_on_one_guards_word() {
+    let machine = Machine::new();
+    let running = machine.start();
+    let kept = running.directory().unwrap();
+    sleep(7 * HOUR).await;
+    assert_eq!(in_use(&running), None);
+    machine.set_clock(-7);
+    assert!(kept.document().is_err());
+    let content = holding(&[&machine.list(100)]);
+    (machine.stage).serve_behind(GUARD, &content, NO_QUEUE, 7 * HOUR);
+    running.refresh().await.unwrap_err();
+    let error = machine.start().refresh().await.unwrap_err().to_string();
+    assert!(error.contains("was seen to have passed"), "{error}");
+    machine.serve(FALLBACKS, 107);
+    machine.serve(AUTHORITIES, 107);
+    let client = machine.start();
+    machine.set_clock(0);
+    assert_eq!(refresh(&client).await.0, Some(107));
+    client.flush().await.unwrap();
+    assert!(!machine.folder.path().join("expired").exists());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_client_has_its_list_again_one_download_after_a_fast_clock_is_set_right() {
+    let machine = Machine::new();
+    machine.serve(GUARD, 100);
+    machine.serve(FALLBACKS, 100);
+    let client = machine.start();
+    tokio::spawn(client.clone().follow());
+    for _ in 0..2 {
+        machine.set_clock(24);
+        assert_eq!(in_use(&client), None);
+        sleep(100 * SECOND).await;
+        machine.set_clock(0);
+        assert_eq!(in_use(&client), None);
+        sleep(2 * SECOND).await;
+        assert_eq!(
+            (in_use(&client), in_use(&machine.start())),
+            (Some(100), Some(100))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_corrected_before_the_first_call_costs_no_list() {
+    for hours in [1, 3, 24] {
+        let machine = Machine::new();
+        sleep(HOUR * 9 / 10).await;
+        machine
+            .builder()
+            .holding(machine.list(101))
+            .build()
+            .unwrap();
+        machine.set_clock(hours);
+        let client = machine.start();
+        machine.set_clock(0);
+        assert_eq!(
+            (in_use(&client), in_use(&machine.start())),
+            (Some(100), Some(100))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_the_clients_own_calls_void_is_refused_whatever_the_network_file_says() {
+    let machine = Machine::new();
+    let test = &machine.stage.test;
+    let mut body = test.body(Period(101), None, (0..9).map(entry).collect());
+    let (first, last) = (Period(110), Period(111));
+    body.voidings
+        .0
+        .insert(VoidPeriods { first, last }, Height(1));
+    sleep(HOUR).await;
+    let running = machine.builder().holding(test.sign(body)).build().unwrap();
+    let restarted = machine.start();
+    sleep(HOUR).await;
+    // A later list that lacks the line doesn't undo it.
+    machine.serve(FALLBACKS, 102);
+    assert_eq!(refresh(&running).await.0, Some(102));
+    sleep(8 * HOUR).await;
+    machine.serve(FALLBACKS, 110);
+    for client in [&running, &restarted] {
+        let error = client.refresh().await.unwrap_err().to_string();
+        assert!(error.contains("declares period 110 void"), "{error}");
+        assert!(client.import(machine.list(110).text()).await.is_err());
+    }
+    sleep(2 * HOUR).await;
+    machine.serve(FALLBACKS, 112);
+    assert_eq!(refresh(&running).await.0, Some(112));
+}

@@ -1,0 +1,13 @@
+# A client ignored the voidings in its own list
+
+**Found by** a model that read release 0.6.
+
+**How it showed.** An app with a network file from before a voiding took a void list once its period came, though each true list until then had a signed `voided` line.
+
+**Cause.** Only the network file was asked whether a period is void.
+
+**Fix.** `Trust::learn` keeps those lines, and `Trust::is_void` asks both. A list whose keys have lapsed has no say, since whoever found them could otherwise void the future. A list that was set aside is checked again when it is taken.
+
+**Test.** `a_list_that_the_clients_own_calls_void_is_refused_whatever_the_network_file_says`.
+
+**Cost.** A voiding that a list has recorded can't be taken back for readers that run on.
