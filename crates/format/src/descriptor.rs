@@ -300,6 +300,10 @@ pub enum DescriptorError {
         "the descriptor has format version 1, which is no longer taken; upgrade the agent from release 0.1"
     )]
     Outdated,
+    #[error(
+        "the descriptor's revision is a counter, which is no longer taken; upgrade the agent to release 0.6 or later"
+    )]
+    Counter,
     #[error("this network uses merge version {0}, which lists no capabilities or second key")]
     NoExtras(u32),
     #[error(transparent)]

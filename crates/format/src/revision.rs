@@ -1,7 +1,7 @@
 //! A revision is the authorities' time at which its descriptor was signed, in seconds since 1970.
 //!
-//! So the merge, which lists a key's highest revision, lists its latest descriptor. Agents of release 0.5
-//! count from 1 instead, and a *counter* says nothing about time.
+//! So the merge, which lists a key's highest revision, lists its latest descriptor. Lists and stored uploads may
+//! still have a *counter* of release 0.5, which says nothing about time, and which no new upload may have.
 
 use std::time::Duration;
 

@@ -15,14 +15,9 @@ pub enum Folder {
     Blank,
 }
 
-/// How a command gets its revision and its date.
+/// The time that a command is told, which gives its revision and its date, and where it runs.
 #[derive(Clone, Copy, Debug)]
-pub enum Signing {
-    /// From the authorities, as this release does.
-    Timed(AuthoritiesTime, Folder),
-    /// From its kept folder and from a clock that shows this, as release 0.5.1 does.
-    Counted(Timestamp),
-}
+pub struct Signing(pub AuthoritiesTime, pub Folder);
 
 /// The commands of one key, in the order in which they began. Times are true times.
 #[derive(Default)]
@@ -52,13 +47,10 @@ impl Relay {
         &mut self,
         network: &Network,
         (key, mut descriptor): (&SecretKey, Descriptor),
-        signing: Signing,
+        Signing(told, folder): Signing,
         now: Timestamp,
     ) -> SignedDescriptor {
-        let (date, told, folder) = match signing {
-            Signing::Timed(told, folder) => (told.time, told.revision, folder),
-            Signing::Counted(clock) => (clock, 0, Folder::Kept),
-        };
+        let (date, told) = (told.time, told.revision);
         let mut revision = told;
         if folder == Folder::Kept {
             revision = revision.max(self.noted + 1);
@@ -143,7 +135,7 @@ mod tests {
         let (time, mut descriptor) = (Timestamp(START.0 + told_ms), testing::descriptor(0, START));
         descriptor.profile.onion_key = PublicKey(Digest::of_value(&began_ms).0);
         let revision = revision::at(time);
-        let signing = Signing::Timed(AuthoritiesTime { time, revision }, folder);
+        let signing = Signing(AuthoritiesTime { time, revision }, folder);
         let key = testing::key("relay", 0);
         relay.sign(
             &network,

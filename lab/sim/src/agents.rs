@@ -37,7 +37,7 @@ impl Simulation<'_> {
         let (plan, now) = (self.facts.plan, ORIGIN + self.facts.now);
         let is_fresh = |it: &SignedDescriptor| {
             let age = now.since(it.descriptor().published);
-            plan.counts(upload.relay) || age < plan.schedule().length * FRESH_PERIODS
+            age < plan.schedule().length * FRESH_PERIODS
         };
         let repeated = last.filter(|it| upload.content == Content::Repeat && is_fresh(it));
         let descriptor = repeated.or_else(|| {
@@ -56,15 +56,9 @@ impl Simulation<'_> {
     /// What a relay's command signs by now, unless too few tell it the time.
     pub fn signing(&self, relay: u32, folder: Folder) -> Option<Signing> {
         let (plan, now) = (self.facts.plan, self.facts.now);
-        if plan.counts(relay) {
-            let clock = (ORIGIN + now)
-                .0
-                .saturating_add_signed(plan.relay_clock_error_ms);
-            return Some(Signing::Counted(Timestamp(clock)));
-        }
         let lot = Digest::of_value(&(plan.seed, relay, now)).0[0];
         let bias = [Bias::Early, Bias::Late][usize::from(lot % 2)];
-        Some(Signing::Timed(self.told(&self.answers(), bias)?, folder))
+        Some(Signing(self.told(&self.answers(), bias)?, folder))
     }
 
     pub fn check_told_time(&mut self) -> Verdict {

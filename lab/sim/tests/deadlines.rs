@@ -162,10 +162,7 @@ fn control_one_that_four_hold_is() {
 #[ignore = "long"]
 fn a_change_of_megabytes_that_one_connected_authority_holds_is_served_by_all_on_time() {
     let uploads = all_upload(0).replace("is_split", "ports = 160\nis_split");
-    play(&Plan {
-        has_only_old_agents: true,
-        ..lone_holder_after(&uploads, &[4, 6])
-    });
+    play(&lone_holder_after(&uploads, &[4, 6]));
 }
 
 /// The holder's connections are reset once, while they carry what the five lack.

@@ -109,10 +109,7 @@ fn a_burst_that_meets_idle_thin_links_at_the_cut_delays_no_period() {
 /// One upload comes within 10 s of a cut only by its origin's clock.
 #[test]
 fn an_origin_leaves_thin_links_to_the_round_by_its_own_clock() {
-    let plan = Plan {
-        has_only_old_agents: true,
-        ..Family::ThinLinks.plan(410_007)
-    };
+    let plan = Family::ThinLinks.plan(410_007);
     assert_every_period_on_time(&plan.run(false).unwrap().counts);
 }
 

@@ -11,7 +11,8 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use lanternway_format::{
-    Body, Digest, Fingerprint, Height, SignedDescriptor, Standing, admission::Bar, revision,
+    Body, DescriptorError, Digest, Fingerprint, Height, SignedDescriptor, Standing, admission::Bar,
+    revision,
 };
 use lanternway_merge::{is_expired, outlasts_a_certificate};
 
@@ -44,19 +45,20 @@ pub(super) fn key(descriptor: &SignedDescriptor) -> Key {
     (profile.identity.id(), profile.revision, descriptor.digest())
 }
 
-/// What a refusal names so that an agent that counts, and signs just above it, signs the present time.
+/// What a refusal names when only the present time will do.
 fn just_now(cx: &Context) -> u32 {
     revision::at(cx.now.wall + revision::lead(cx.network())) - 1
 }
 
-/// Refuses what may bring back an entry that has been dropped.
-fn check_departures(cx: &Context, descriptor: &SignedDescriptor) -> Result<(), UploadError> {
+/// Refuses what may bring back an entry that has been dropped, or has no place in time at all.
+fn check_new(cx: &Context, descriptor: &SignedDescriptor) -> Result<(), UploadError> {
     let edition = cx.edition(descriptor);
+    // Two folders with one key would count in any order. This is no conflict, from which such an agent would count on.
+    revision::time_of(edition.revision).ok_or(DescriptorError::Counter)?;
     let known = match cx.bar(edition) {
         Some(Bar::Left(known)) => known,
-        // A counter's date may be two hours out, and is all that bars it.
-        Some(Bar::Floor) if revision::time_of(edition.revision).is_some() => just_now(cx),
-        Some(Bar::Floor | Bar::Listed(_)) | None => return Ok(()),
+        Some(Bar::Floor) => just_now(cx),
+        Some(Bar::Listed(_)) | None => return Ok(()),
     };
     Err(UploadError::Revision { known })
 }
@@ -81,7 +83,7 @@ impl Revisions {
         let entry = cx.listed(descriptor.profile());
         // A late upload has been held against those already.
         if !is_late {
-            check_departures(cx, descriptor)?;
+            check_new(cx, descriptor)?;
         }
         let waiting = self.of(id, 0, u32::MAX).next_back().filter(|_| !is_late);
         let known = (waiting.map(|(key, _)| key.1)).max(entry.map(|it| it.profile.revision));
@@ -98,7 +100,7 @@ impl Revisions {
                     && outlasts_a_certificate(entry, cx.height())
                     && (known == revision || is_repeat) =>
             {
-                // An agent that counts would restate its farewell though it has since sent a higher revision. Only
+                // A farewell could be restated though its relay has since sent a higher revision. Only
                 // those who accepted that could tell, and they may have forgotten.
                 match entry.profile.standing == Standing::Leaving && !is_repeat {
                     true => Err(UploadError::Revision {

@@ -163,9 +163,9 @@ fn capabilities_are_taken_only_once_every_authority_that_counts_can_read_them() 
 fn a_listed_revision_can_be_repeated_but_not_changed_or_gone_back_on() {
     let mut rig = Rig::with(|body| {
         list(body, [1]);
-        body.entries[0].profile.revision = 5;
+        body.entries[0].profile.revision = nth(5);
     });
-    let taken = Some(UploadError::Revision { known: 5 });
+    let taken = Some(UploadError::Revision { known: nth(5) });
     assert_eq!(upload!(rig.revision(1, 4)), taken);
     let changed = beside(&rig, 1, 5, 9);
     assert_eq!(refusal(&mut rig, changed), taken);
@@ -175,13 +175,13 @@ fn a_listed_revision_can_be_repeated_but_not_changed_or_gone_back_on() {
     );
     assert_eq!(
         upload!(rig.revision(1, 4)),
-        Some(UploadError::Revision { known: 6 })
+        Some(UploadError::Revision { known: nth(6) })
     );
 }
 
 #[test]
 fn a_listed_revision_with_another_bandwidth_gets_no_receipt_since_it_would_never_be_listed() {
-    let taken = Some(UploadError::Revision { known: 1 });
+    let taken = Some(UploadError::Revision { known: nth(1) });
     // The last is an entry of format 1, which showed no bandwidth.
     for (listed_since, bandwidth, expected) in [
         (1, 1000, None),
@@ -207,7 +207,7 @@ fn a_revision_that_waits_is_taken_until_its_last_certificate_expires() {
         rig.pass(12);
         assert_eq!(
             rig.upload(&other).err(),
-            Some(UploadError::Revision { known: 1 })
+            Some(UploadError::Revision { known: nth(1) })
         );
     }
     rig.pass(1);
@@ -222,13 +222,16 @@ fn a_certified_revision_is_still_taken_after_a_restart() {
     let other = beside(&rig, 1, 1, 9);
     assert_eq!(
         refusal(&mut rig, other),
-        Some(UploadError::Revision { known: 1 })
+        Some(UploadError::Revision { known: nth(1) })
     );
 }
 
 #[test]
 fn a_repeat_gets_a_receipt_only_if_its_entry_will_outlive_the_certificate() {
-    for (idle, expected) in [(7, None), (8, Some(UploadError::Revision { known: 1 }))] {
+    for (idle, expected) in [
+        (7, None),
+        (8, Some(UploadError::Revision { known: nth(1) })),
+    ] {
         let mut rig = Rig::with(|body| {
             list(body, [1]);
             (body.entries[0].flags, body.entries[0].idle_since) =
@@ -409,7 +412,7 @@ fn each_refusal_has_a_status_that_says_whether_to_try_again() {
         (DescriptorError::Signature.into(), 400),
         (AdmissionError::NoAddress.into(), 400),
         (UploadError::Rejected, 403),
-        (UploadError::Revision { known: 1 }, 409),
+        (UploadError::Revision { known: nth(1) }, 409),
         (UploadError::Retired, 410),
         (DescriptorError::TooLarge(2049).into(), 413),
         (

@@ -1,7 +1,8 @@
 //! Nothing displaces an acknowledged upload that was signed before it, since a revision is the authorities' time.
 
 use lanternway_format::{
-    Entry, Profile, Seat, SignedDescriptor, Standing, Timestamp, revision, testing,
+    Body, DescriptorError, Entry, Profile, Seat, SignedDescriptor, Standing, Timestamp, revision,
+    testing,
 };
 use lanternway_protocol::{Input, Message, StoragePlace, UploadError, message::Batch};
 
@@ -19,6 +20,18 @@ mod twins;
 
 /// Seats 7 and 8 lie. With seat 0, they make a quorum beside seats 1 to 3, and another beside seats 4 to 6.
 const NEAR: &[usize] = &[0, 1, 2, 3, 7, 8];
+
+/// These tests sign the present time, so their first list has counters.
+fn in_production(body: &mut Body) {
+    crate::relays::in_production(body);
+    (body.entries.iter_mut()).for_each(|it| it.profile.revision = 1);
+}
+
+fn after_a_document() -> Nine {
+    let mut nine = Nine::with(in_production);
+    nine.wait_for_document();
+    nine
+}
 
 /// What relay 1 signs now, on a machine with this clock.
 fn signed_on(rig: &Rig, clock: impl FnOnce(Timestamp) -> Timestamp) -> SignedDescriptor {
@@ -55,7 +68,7 @@ fn is_shown(nine: &Nine, upload: &SignedDescriptor) -> bool {
 }
 
 /// A batch of seat 7, as it would make it now.
-fn batch_of_a_liar(nine: &Nine, uploads: &[SignedDescriptor]) -> Batch {
+pub fn batch_of_a_liar(nine: &Nine, uploads: &[SignedDescriptor]) -> Batch {
     let (mut batch, newest) = (Rig::new().batch(uploads), nine.newest(4));
     (batch.header.period, batch.header.height) = (newest.period().next(), newest.body().height);
     batch.header.origin = Seat(7);
@@ -71,7 +84,7 @@ fn send_as_liar(nine: &mut Nine, hosts: &[usize], message: &Message) {
 }
 
 /// Seat 7 asks these to stamp a certificate of the batch.
-fn have_stamped(nine: &mut Nine, hosts: &[usize], batch: Batch) {
+pub fn have_stamped(nine: &mut Nine, hosts: &[usize], batch: Batch) {
     send_as_liar(
         nine,
         hosts,
@@ -91,7 +104,7 @@ fn strand(nine: &mut Nine, upload: &SignedDescriptor) {
 #[test]
 fn a_refused_upload_that_is_posted_again_displaces_no_later_one_whatever_the_two_clocks_say() {
     for [first, then] in [[2, 0], [3600, 3600], [3600, 0]].map(|it| it.map(secs)) {
-        let mut rig = Rig::with(|body| list(body, [1]));
+        let mut rig = Rig::with(|body| list_counted(body, [1]));
         let refused = signed_on(&rig, |it| it + first);
         rig.wait(secs(1));
         rig.upload(&signed_on(&rig, |it| it + then)).unwrap();
@@ -101,8 +114,25 @@ fn a_refused_upload_that_is_posted_again_displaces_no_later_one_whatever_the_two
 }
 
 #[test]
+fn a_counter_gets_no_receipt_and_no_acceptance_and_its_agent_is_told_to_upgrade() {
+    // Relay 1 is listed by a counter, and relay 2 is new.
+    let mut rig = Rig::with(|body| list_counted(body, [1]));
+    for (relay, revision) in [(1, 1), (1, 2), (2, 1), (2, revision::FIRST_TIMED - 1)] {
+        let counted = counted(&rig.world, relay, |it| it.revision = revision);
+        let refusal = rig.upload(&counted).unwrap_err();
+        assert_eq!(refusal, DescriptorError::Counter.into());
+        assert_eq!(refusal.status(), 400);
+        assert!(!rig.accepts(&counted), "a liar has it certified");
+    }
+    assert!(rig.upload(&signed_on(&rig, |it| it)).is_ok());
+    // A retirement outranks all else, so its revision orders nothing.
+    let retirement = counted(&rig.world, 1, |it| it.standing = Standing::Retired);
+    assert!(rig.upload(&retirement).is_ok());
+}
+
+#[test]
 fn a_slow_relay_gets_a_receipt_from_the_last_six_just_after_a_recovery() {
-    let mut rig = Rig::with(|body| list(body, [1]));
+    let mut rig = Rig::with(|body| list_counted(body, [1]));
     rig.restart_without(&[StoragePlace::Disk, StoragePlace::Journal]);
     rig.wait(RESEND);
     rig.script(6..=8, |peer| (peer.accepts, peer.stamps) = (false, false));
@@ -112,7 +142,7 @@ fn a_slow_relay_gets_a_receipt_from_the_last_six_just_after_a_recovery() {
 #[test]
 fn an_unlisted_keys_revision_is_taken_down_to_the_floor_and_its_refusal_names_the_present() {
     for (age, is_taken) in [(12 * PERIOD, true), (12 * PERIOD + secs(1), false)] {
-        let mut rig = Rig::with(|body| list(body, [1]));
+        let mut rig = Rig::with(|body| list_counted(body, [1]));
         let (old, known) = (
             revision::at(rig.newest().body().valid_after - age),
             revision::at(rig.time()) - 1,
@@ -156,7 +186,7 @@ fn a_refused_upload_whose_origin_returns_undoes_no_later_farewell() {
 /// A change and then a farewell get receipts, with a snapshot beside two liars between them.
 #[test]
 fn a_late_upload_undoes_no_later_receipt() {
-    let mut nine = crate::memory::nine();
+    let mut nine = after_a_document();
     let (old, backup) = (nine.newest(0), back_up(&nine, 0));
     nine.split(&[&[0, 4, 5, 6, 7, 8]]);
     nine.receipt(4, &named(&nine, 0, "late")).unwrap();

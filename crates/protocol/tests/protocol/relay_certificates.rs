@@ -15,7 +15,7 @@ const DAY: Duration = Duration::from_secs(86_400);
 
 fn rig(merge_version: u32) -> Rig {
     Rig::with(|body| {
-        list(body, [1]);
+        list_counted(body, [1]);
         body.merge_version = merge_version;
     })
 }

@@ -11,6 +11,7 @@ pub const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7, 8];
 pub fn descriptor(nine: &Nine, relay: u32, edit: impl FnOnce(&mut Profile)) -> SignedDescriptor {
     let mut descriptor = testing::descriptor(relay, nine.time());
     edit(&mut descriptor.profile);
+    descriptor.profile.revision = nth(descriptor.profile.revision);
     descriptor.sign(&nine.net.network, &testing::key("relay", relay.into()))
 }
 
@@ -29,7 +30,7 @@ pub fn in_production(body: &mut Body) {
 
 /// Its date is about to be too old. So its origin admits it, and by the time that it reaches the peers they don't.
 pub fn nearly_stale(nine: &Nine, relay: u32, edit: impl FnOnce(&mut Profile)) -> SignedDescriptor {
-    let mut descriptor = testing::descriptor(relay, nine.time() - MAX_DATE_ERROR + millis(10));
+    let mut descriptor = first_upload(relay, nine.time() - MAX_DATE_ERROR + millis(10));
     edit(&mut descriptor.profile);
     descriptor.sign(&nine.net.network, &testing::key("relay", relay.into()))
 }

@@ -115,7 +115,7 @@ pub fn drop_relay(rig: &mut Rig, revision: u32) {
     rig.pass(IDLE);
     rig.publish(|body| {
         let mut entry = testing::entry(1);
-        (entry.flags, entry.profile.revision) = (Flags::VALID, revision);
+        (entry.flags, entry.profile.revision) = (Flags::VALID, nth(revision));
         entry.idle_since = Some(body.height.before(IDLE - 1));
         body.entries = vec![entry];
     });
@@ -258,7 +258,7 @@ fn only_a_higher_revision_or_a_later_descriptor_than_a_dropped_entrys_is_renewed
 fn one_that_may_have_lost_its_note_renews_only_what_cannot_have_been_dropped() {
     for (documents, can_judge) in [(12, true), (13, false)] {
         let mut rig = Rig::with(|body| list(body, [0]));
-        let newcomer = certified(&rig, rig.relay(1));
+        let newcomer = certified(&rig, counted(&rig.world, 1, |_| {}));
         let farewell = with_standing(&rig, 0, Standing::Leaving);
         let retirement = with_standing(&rig, 2, Standing::Retired);
         let mut backup = rig.stored.clone();
@@ -322,7 +322,7 @@ fn a_listed_upload_is_kept_for_as_long_as_the_annex_knows_its_key_and_without_it
     // These documents say that the relays have left, and none lists them first.
     rig.world.excuse(&[Check::StampsAreKept]);
     move_to_version_7(&mut rig);
-    let relays = rig.relays(1..=64);
+    let relays = Vec::from_iter((1..=64).map(|it| counted(&rig.world, it, |_| {})));
     rig.hold(&rig.certify_signed(rig.batch(&relays))).unwrap();
     let remember = |rig: &mut Rig, since: Period, relays: std::ops::RangeInclusive<u32>| {
         let entries = Vec::from_iter(relays.map(|it| (testing::entry(it).id(), 1)));
@@ -357,7 +357,7 @@ fn a_holder_stops_once_the_annex_has_its_revision() {
     rig.pass(13);
     for (revision, goes_on) in [(0, true), (1, false)] {
         rig.publish(|body| {
-            let (period, entries) = (body.period, vec![(testing::entry(1).id(), revision)]);
+            let (period, entries) = (body.period, vec![(testing::entry(1).id(), nth(revision))]);
             body.unknown_annex_lines.clear();
             body.add_left(Period(0), &[Left { period, entries }]);
         });

@@ -72,7 +72,7 @@ fn forge(documents: u64, lead: u64) -> Option<Forgery> {
     });
 
     let net = nine.net.clone();
-    let upload = testing::descriptor(1, nine.time()).sign(&net.network, &testing::key("relay", 1));
+    let upload = first_upload(1, nine.time()).sign(&net.network, &testing::key("relay", 1));
     let header = BatchHeader {
         epoch: Epoch(0),
         origin: Seat(8),

@@ -80,17 +80,17 @@ fn without_a_document_it_votes_only_once_the_fallbacks_have_had_none() {
 
 #[test]
 fn its_vote_judges_each_relay_by_its_newest_upload() {
-    let mut rig = Rig::with(|body| list(body, 1..=3));
+    let mut rig = Rig::with(|body| list_counted(body, 1..=3));
     let elsewhere = SocketAddrV4::new(Ipv4Addr::new(127, 9, 9, 9), 9001);
     let uploads = [
-        rig.revision(1, 5),
-        rig.profile(2, |profile| {
+        counted(&rig.world, 1, |profile| profile.revision = 5),
+        counted(&rig.world, 2, |profile| {
             (profile.revision, profile.ipv4) = (6, Some(elsewhere))
         }),
-        rig.profile(3, |profile| {
+        counted(&rig.world, 3, |profile| {
             (profile.revision, profile.standing) = (7, Standing::Retired)
         }),
-        rig.revision(4, 8),
+        counted(&rig.world, 4, |profile| profile.revision = 8),
     ];
     let certificate = rig.certify(rig.batch(&uploads));
     rig.hold(&certificate).unwrap();

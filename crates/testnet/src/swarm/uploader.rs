@@ -80,18 +80,6 @@ impl Uploader {
         Some(descriptor.sign(network, key))
     }
 
-    /// The same with the descriptor's own date and revision, as an agent of release 0.5.1 signs. Like that, it counts
-    /// on from a time if its key has signed one.
-    pub fn sign_counted(
-        &self,
-        mut descriptor: Descriptor,
-        key: &SecretKey,
-    ) -> Option<SignedDescriptor> {
-        descriptor.profile.revision =
-            self.take_revision(&descriptor, descriptor.profile.revision)?;
-        Some(descriptor.sign(self.trust.network(), key))
-    }
-
     fn take_revision(&self, descriptor: &Descriptor, least: u32) -> Option<u32> {
         let mut signed = self.signed.lock().expect("no holder panics");
         let (given, last) = signed.entry(descriptor.profile.identity).or_default();

@@ -39,7 +39,6 @@ struct ScheduledUpload {
     at: Timestamp,
     seat: usize,
     fan_out: usize,
-    counts: bool,
     bad: Vec<BadUpload>,
 }
 
@@ -114,10 +113,7 @@ pub async fn run(stage: &Stage, shard: usize, recorder: Recorder) -> anyhow::Res
                 (BadUpload::Invalid, settings.invalid),
                 (BadUpload::Replayed, settings.replayed),
             ];
-            // By its key, so that the same relays count in each round.
-            let lot = f64::from(upload.relay.profile.identity.0[0]) / 256.0;
             let scheduled = ScheduledUpload {
-                counts: lot < settings.counters,
                 upload,
                 at: from + over.mul_f64(rng.random()),
                 seat: rng
@@ -142,19 +138,13 @@ impl Relays {
             at,
             seat,
             fan_out,
-            counts,
             bad,
         } = scheduled;
         sleep_until(at - self.signed_ahead).await;
         let (relay, mut has_failed) = (&upload.relay, false);
         let unsigned = relay.unsigned(&self.network, at);
         let failed = |failure: &_| self.refused(&relay.profile, at, failure, &mut has_failed);
-        let signing = async {
-            match counts {
-                true => self.uploader.sign_counted(unsigned, &relay.key),
-                false => self.uploader.sign(unsigned, &relay.key, failed).await,
-            }
-        };
+        let signing = self.uploader.sign(unsigned, &relay.key, failed);
         // A wait for the time is part of the wait for the receipt.
         let due = async {
             sleep_until(at).await;

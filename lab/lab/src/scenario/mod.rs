@@ -93,8 +93,6 @@ pub struct Relays {
     /// Bad uploads for each good one.
     pub invalid: f64,
     pub replayed: f64,
-    /// The share of relays that count their revisions and date by their own clock, as agents of release 0.5.1 do.
-    pub counters: f64,
     /// How many authorities a relay sends each descriptor to.
     pub fan_out: usize,
     /// How many authorities, from the first on, relays go to first. All, if not given.
@@ -112,7 +110,6 @@ impl Default for Relays {
             burst: None,
             invalid: 0.0,
             replayed: 0.0,
-            counters: 0.0,
             fan_out: 1,
             origins: None,
             refused_at_most: None,
@@ -291,7 +288,6 @@ impl Settings {
         let others = [
             ("authorities.out_of_reach", authorities.out_of_reach),
             ("authorities.noise", authorities.noise),
-            ("relays.counters", relays.counters),
             ("relays.invalid", relays.invalid),
             ("relays.replayed", relays.replayed),
             (

@@ -190,7 +190,6 @@ impl Draw {
                 .clamp(-spread, spread)
         });
         self.plan.has_caches = self.rng.random();
-        self.plan.relay_clock_error_ms = [0, 3_600_000, -3_600_000][self.plan.seed as usize % 3];
         self.plan.has_slow_caches = self.plan.seed % 16 == 7;
         for period in (1..=self.plan.periods).map(Period) {
             for _ in 0..self.rng.random_range(0..4) {

@@ -56,10 +56,10 @@ pub enum Renewal {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Revisions {
-    /// The listed one.
-    #[default]
+    /// The listed one, which is a counter. Honest authorities refuse all these.
     Counted,
     /// The time at which it begins.
+    #[default]
     Timed,
     /// Nearly the last that there is.
     Last,

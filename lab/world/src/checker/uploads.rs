@@ -11,7 +11,7 @@ use lanternway_format::{
 use super::documents::{Documents, describe};
 use crate::{Breach, Check};
 
-/// The first merge version that remembers a dropped counter.
+/// The first merge version that remembers a dropped revision.
 const REMEMBERS_DROPS: u32 = 7;
 
 /// The uploads of a run.
@@ -128,8 +128,10 @@ impl<'a> Chain<'a> {
         })
     }
 
+    /// Without that memory, only a revision that some clock could have told keeps its place in time.
     fn may_forget(&self, profile: &Profile) -> bool {
-        revision::time_of(profile.revision).is_none()
+        let latest = self.bodies[0].valid_after + revision::MAX_LEAD;
+        revision::time_of(profile.revision).is_none_or(|it| it > latest)
             && (self.bodies.iter()).any(|it| it.merge_version < REMEMBERS_DROPS)
     }
 }

@@ -1,7 +1,5 @@
 //! The relays' agents.
 
-use std::time::Duration;
-
 use lanternway_agents::{Bias, Folder, Relay, Signing, worst_time};
 use lanternway_format::{Digest, PublicKey, SignedDescriptor, Standing, testing};
 use lanternway_protocol::Input;
@@ -45,16 +43,11 @@ impl Story {
     }
 
     fn signing(&self, relay: u32, folder: Folder) -> Option<Signing> {
-        if relay % 3 == 2 {
-            let (right, error) = (self.clocks(0).wall, Duration::from_secs(3600));
-            let clocks = [right + error, right, right - error, right];
-            return Some(Signing::Counted(clocks[relay as usize / 3 % 4]));
-        }
         let answers = HONEST.iter().filter_map(|host| self.told_time(host));
         let lot = Digest::of_value(&(relay, self.time())).0[0];
         let bias = [Bias::Early, Bias::Late][usize::from(lot % 2)];
         let told = worst_time(&self.net.trust(), &Vec::from_iter(answers), 2, bias)?;
-        Some(Signing::Timed(told, folder))
+        Some(Signing(told, folder))
     }
 
     fn post(&mut self, origin: usize, signed: SignedDescriptor) {

@@ -21,7 +21,7 @@ fn twin(rig: &Rig, revision: u32) -> SignedDescriptor {
 }
 
 fn taken(known: u32) -> Option<UploadError> {
-    Some(UploadError::Revision { known })
+    Some(UploadError::Revision { known: nth(known) })
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn a_repeat_is_refused_as_soon_as_a_document_lists_a_higher_revision() {
         rig.script(1..=8, |peer| peer.accepts = false);
         rig.wait_for_cut();
         let ticket = rig.post([&own])[0];
-        rig.publish(|body| body.entries[0].profile.revision = revision);
+        rig.publish(|body| body.entries[0].profile.revision = nth(revision));
         assert_eq!(rig.world.replies.remove(&ticket), refusal.map(Err));
     }
 }

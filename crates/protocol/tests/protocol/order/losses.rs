@@ -129,7 +129,7 @@ fn a_certificate_that_liars_keep_displaces_no_later_upload_after_a_lost_disk() {
 
 /// Its return got no receipt. It leaves again by restating the listed farewell, and signs above any conflict.
 #[test]
-fn nor_the_second_farewell_of_an_agent_that_counts() {
+fn nor_a_second_farewell_that_restates_the_first() {
     fn leaving(nine: &Nine, revision: u32) -> SignedDescriptor {
         descriptor(nine, 0, |it| {
             (it.revision, it.standing) = (revision, Standing::Leaving)

@@ -39,7 +39,7 @@ fn the_signatures_in_old_records_are_kept_and_the_rest_is_deleted() {
         rig.revision(1, 5),
         rig.profile(2, |it| it.standing = Standing::Retired),
     );
-    let key = (testing::entry(1).id(), 5_u32, accepted.digest());
+    let key = (testing::entry(1).id(), nth(5), accepted.digest());
     let records = [
         (
             "authorship-1",
@@ -74,7 +74,7 @@ fn the_signatures_in_old_records_are_kept_and_the_rest_is_deleted() {
         }
         assert_eq!(
             rig.upload(&rig.revision(1, 4)),
-            Err(UploadError::Revision { known: 5 })
+            Err(UploadError::Revision { known: nth(5) })
         );
     }
     rig.pass(13);

@@ -161,7 +161,7 @@ fn its_own_notes_judge_what_lies_below_the_first_floor_until_that_rises() {
 fn an_order_back_from_version_7_loses_no_late_upload_and_revives_no_entry() {
     let mut rig = Rig::new();
     move_to_version_7(&mut rig);
-    let [dropped, late] = [1, 2].map(|it| certified(&rig, rig.relay(it)));
+    let [dropped, late] = [1, 2].map(|it| certified(&rig, counted(&rig.world, it, |_| {})));
     rig.pass(30);
     rig.publish(|body| {
         let (period, entries) = (body.period, vec![(testing::entry(1).id(), 1)]);

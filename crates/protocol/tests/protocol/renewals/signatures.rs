@@ -206,7 +206,7 @@ fn a_false_date_beside_a_relays_signature_revives_nothing_and_spares_no_probe() 
     for (is_dropped, reachable) in [(false, true), (true, true), (false, false)] {
         let mut rig = Rig::new();
         rig.pass(130);
-        let descriptor = rig.revision(1, 1);
+        let descriptor = counted(&rig.world, 1, |_| {});
         if is_dropped {
             drop_relay(&mut rig, 1);
         }

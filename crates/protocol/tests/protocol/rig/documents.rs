@@ -100,8 +100,14 @@ impl Rig {
 }
 
 /// Lists these relays, as running.
-pub fn list(body: &mut Body, relays: impl IntoIterator<Item = u32>) {
+/// Lists these by a counter, which is below every time.
+pub fn list_counted(body: &mut Body, relays: impl IntoIterator<Item = u32>) {
     body.entries.extend(relays.into_iter().map(testing::entry));
+    body.entries.sort_by_key(Entry::id);
+}
+
+pub fn list(body: &mut Body, relays: impl IntoIterator<Item = u32>) {
+    body.entries.extend(relays.into_iter().map(super::entry));
     body.entries.sort_by_key(Entry::id);
 }
 

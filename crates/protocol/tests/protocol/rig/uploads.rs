@@ -3,15 +3,36 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use lanternway_format::{
-    BatchHeader, Descriptor, Digest, Height, Period, Profile, Receipt, Seat, SignedDescriptor,
-    Stamp, testing,
+    BatchHeader, Descriptor, Digest, Entry, Height, Period, Profile, Receipt, Seat,
+    SignedDescriptor, Stamp, Timestamp, revision, testing,
 };
 use lanternway_protocol::{
     Action, Input, Message, Offence, UploadError,
     message::{Acceptance, Batch, Certificate, Date, Dated, Item},
 };
+use lanternway_world::World;
 
 use super::{Rig, Stage as _, count, find, millis, probed};
+
+/// Most tests number a key's uploads from 1, and need only their order. This is the revision for such a number: a
+/// time that no floor ever reaches. A revision that is a time already stays as it is.
+pub fn nth(number: u32) -> u32 {
+    revision::time_of(number).map_or_else(|| 4_000_000_000 + number, |_| number)
+}
+
+/// A relay's entry after its first upload.
+pub fn entry(relay: u32) -> Entry {
+    let mut entry = testing::entry(relay);
+    entry.profile.revision = nth(1);
+    entry
+}
+
+/// Its first upload, before it is signed.
+pub fn first_upload(relay: u32, published: Timestamp) -> Descriptor {
+    let mut descriptor = testing::descriptor(relay, published);
+    descriptor.profile.revision = nth(1);
+    descriptor
+}
 
 impl Rig {
     /// A peer's word that it has stamped these, from this place in its roll on.
@@ -44,6 +65,7 @@ impl Rig {
     pub fn descriptor(&self, number: u32, edit: impl FnOnce(&mut Descriptor)) -> SignedDescriptor {
         let mut descriptor = testing::descriptor(number, self.time());
         edit(&mut descriptor);
+        descriptor.profile.revision = nth(descriptor.profile.revision);
         descriptor.sign(&self.net.network, &testing::key("relay", number.into()))
     }
 
@@ -276,4 +298,11 @@ pub fn version_1() -> SignedDescriptor {
     let old: String = old.split_whitespace().collect();
     let byte = |at| u8::from_str_radix(&old[at..at + 2], 16).unwrap();
     SignedDescriptor::parse((0..old.len()).step_by(2).map(byte).collect()).unwrap()
+}
+
+/// What an agent of release 0.5 signed, whose revision is a counter.
+pub fn counted(world: &World, relay: u32, edit: impl FnOnce(&mut Profile)) -> SignedDescriptor {
+    let mut descriptor = testing::descriptor(relay, world.time());
+    edit(&mut descriptor.profile);
+    descriptor.sign(&world.net.network, &testing::key("relay", relay.into()))
 }

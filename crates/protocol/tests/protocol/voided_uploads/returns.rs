@@ -1,20 +1,29 @@
-//! A relay is dropped, and returns with an agent that counts its revisions and has lost its folder. A voiding then brings its former entry back.
+//! A relay is dropped, and returns with revisions that begin again. A voiding then brings its former entry back.
 
+use lanternway_format::Profile;
 use lanternway_protocol::UploadError;
 
 use super::*;
-use crate::reposts::nine_on_version_6;
+use crate::{
+    order::{batch_of_a_liar, have_stamped},
+    reposts::nine_on_version_6,
+};
 
 fn nickname(nine: &Nine) -> Option<String> {
     let (newest, relay) = (nine.newest(0), testing::entry(2).id());
     Some(newest.body().find(relay)?.profile.nickname.to_string())
 }
 
+/// Only on version 6 can revisions begin again, and only counters do. So there it has the acceptances of release 0.6.
 fn upload(nine: &mut Nine, name: &str, revision: u32) {
-    let upload = descriptor(nine, 2, |it| {
-        (it.nickname, it.revision) = (name.parse().unwrap(), revision)
-    });
-    nine.receipt(0, &upload).unwrap();
+    let edit = |it: &mut Profile| (it.nickname, it.revision) = (name.parse().unwrap(), revision);
+    if nine.newest(0).body().merge_version == 6 {
+        let upload = counted(nine.world(), 2, edit);
+        let batch = batch_of_a_liar(nine, &[upload]);
+        have_stamped(nine, ALL, batch);
+    } else {
+        nine.receipt(0, &descriptor(nine, 2, edit)).unwrap();
+    }
     nine.pass(2);
     assert_eq!(nickname(nine).as_deref(), Some(name));
 }
@@ -35,7 +44,7 @@ fn after_a_voided_return(former: u32, periods_ahead: u32) -> Nine {
     for revision in [1, former] {
         let ticket = nine.post(0, &descriptor(&nine, 2, |it| it.revision = revision));
         nine.wait(RESEND);
-        let refusal = UploadError::Revision { known: former };
+        let refusal = UploadError::Revision { known: nth(former) };
         assert_eq!(nine.replies[&ticket].clone().err(), Some(refusal));
     }
     upload(&mut nine, "returned", former + 1);

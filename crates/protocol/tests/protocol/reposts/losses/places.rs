@@ -148,7 +148,7 @@ fn control_there_is_no_second_certificate() {
 fn unreachable_after_a_renewal(is_renewed: bool) -> (Nine, [SignedDescriptor; 1]) {
     let mut nine = nine();
     let uploads = forget(&mut nine, |nine| {
-        let upload = testing::descriptor(2, nine.time() - MAX_DATE_ERROR + PERIOD);
+        let upload = crate::rig::first_upload(2, nine.time() - MAX_DATE_ERROR + PERIOD);
         acknowledged(
             nine,
             upload.sign(&nine.net.network, &testing::key("relay", 2)),
