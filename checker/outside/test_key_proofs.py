@@ -10,22 +10,22 @@ from rig.product import lanternway, release
 from rig.waiting import wait_for
 
 from .test_operators import configure
-from .test_upgrade import PREVIOUS, needs_previous, upgrade
+from .test_upgrade import EARLIER, needs_earlier, upgrade
 from .test_verifiers import VERIFIER
 from .testnet import Testnet
 
 REQUIRED = 'required_version = { version = "0.5.0", from = "2020-01-01T00:00:00Z" }\n'
 
 
-@needs_previous
-def test_a_client_keeps_the_guards_of_the_previous_release_while_key_proofs_go_on_and_off(
+@needs_earlier
+def test_a_client_keeps_the_guards_of_release_0_5_1_while_key_proofs_go_on_and_off(
     bare: Testnet,
 ) -> None:
     net = bare
-    with release(PREVIOUS):
+    with release(EARLIER):
         net.up("--period", "4s", "--relays", "200", "--caches", "1", "--clients", "0")
     wait_for("guards", lambda: net.caches[0].document().count(b"Guard,") > 32)
-    with release(PREVIOUS):
+    with release(EARLIER):
         first = net.fetch("upgraded")["file"]
 
     def guards() -> list[bytes]:
@@ -37,7 +37,7 @@ def test_a_client_keeps_the_guards_of_the_previous_release_while_key_proofs_go_o
     def await_form(form: str) -> bytes:
         wait_for(f"a {form}", lambda: net.fetch("upgraded", "--map")["form"] == form)
         assert net.fetch("whole")["form"] == "list"
-        with release(PREVIOUS):
+        with release(EARLIER):
             file: bytes = net.fetch("old")["file"]
         verify = [VERIFIER / "verify.py", "--network", net.network_file, net.folder / "upgraded.txt"]
         subprocess.run([sys.executable, *map(str, verify)], check=True)
@@ -58,10 +58,10 @@ def test_a_client_keeps_the_guards_of_the_previous_release_while_key_proofs_go_o
         assert (["key-proofs", "1"] in lines(await_form(form), "param")) == bool(value)
 
 
-@needs_previous
-def test_the_previous_releases_programs_carry_the_words_on_tenure(bare: Testnet) -> None:
+@needs_earlier
+def test_programs_of_release_0_5_1_carry_the_words_on_tenure(bare: Testnet) -> None:
     net = bare
-    with release(PREVIOUS):
+    with release(EARLIER):
         net.up("--period", "4s", "--relays", "200", "--caches", "1", "--clients", "0", "--key-proofs")
         cache = net.caches[0]
         wait_for("guards", lambda: cache.document().count(b"Guard,") > 32)
@@ -77,10 +77,9 @@ def test_the_previous_releases_programs_carry_the_words_on_tenure(bare: Testnet)
     for node in net.authorities:
         node.kill()
         upgrade(net, node)
-        net.published(node)
-    wait_for("version 7", lambda: lines(cache.document(), "merge") == [["7"]])
-    with release(PREVIOUS):
-        net.upload("relay", net.authorities[0], "--capabilities", "udp")
+    wait_for("version 8", lambda: lines(cache.document(), "merge") == [["8"]], seconds=90)
+    net.upload("relay", net.authorities[0], "--capabilities", "udp")
+    with release(EARLIER):
         wait_for("its word", lambda: b" can=udp since=" in cache.document())
         for form, options in ("map", ["--map"]), ("list", ["--annex"]):
             fetched = net.fetch(form, "--from", cache.url, *options)

@@ -1,8 +1,4 @@
-"""Receipts go on while only some authorities have upgraded, through lost disks and hand-overs.
-
-After a loss or a hand-over, release 0.5.1 gives no acceptance until its peers have answered questions which
-this release no longer asks.
-"""
+"""Receipts go on while only some authorities have upgraded, through lost disks and hand-overs."""
 
 import shutil
 import signal
@@ -10,12 +6,12 @@ import signal
 import pytest
 
 from rig.nodes import Node
-from rig.product import program, release, succeed
+from rig.product import lanternway, program, release, succeed
 from rig.waiting import now_ms, wait_for
 from rig.web import free_address
 
 from .record_release import await_handovers, hand_over
-from .test_upgrade import PREVIOUS, ids, needs_previous, set_clocks, upgrade
+from .test_upgrade import EARLIER, PREVIOUS, ids, needs_earlier, needs_previous, set_clocks, upgrade
 from .testnet import Testnet
 
 pytestmark = needs_previous
@@ -47,7 +43,6 @@ def change(net: Testnet, nodes: list[Node], nickname: str) -> None:
     receipts = []
     for name, binary in AGENTS.items():
         with release(binary), pytest.MonkeyPatch.context() as patch:
-            # Until peers have given their dates, release 0.5.1 refuses what is dated before its recovery.
             set_clocks(patch, now_ms() - 600_000)
             net.upload(name, nodes[0], "--nickname", "passing")
             receipts.append(net.upload(name, nodes[-1], "--nickname", nickname + name))
@@ -59,7 +54,7 @@ def change(net: Testnet, nodes: list[Node], nickname: str) -> None:
 
 
 def change_among_six(net: Testnet, nodes: list[Node]) -> None:
-    """Each of the six must accept, and release 0.5.1 needs the word of all five others."""
+    """Each of the six must accept."""
     assert len(nodes) == 6
     for node in net.authorities:
         if node not in nodes:
@@ -111,12 +106,30 @@ def test_receipts_go_on_after_a_hand_over(mixed: Testnet, seat: int) -> None:
     change_among_six(net, [*net.authorities[:5], newcomer])
 
 
-def test_an_agent_of_release_0_5_1_leaves_twice(mixed: Testnet) -> None:
-    """Its second farewell restates the first, and upgraded authorities have it sign the time instead."""
+def test_an_agent_of_the_previous_release_leaves_twice(mixed: Testnet) -> None:
     net, origin = mixed, mixed.authorities[0]
     for _ in range(2):
         with release(PREVIOUS):
             receipt = net.run("relay", "--dir", net.folder / "previous", "--authority", origin.name, "--leave")
         wait_for("the list", lambda: origin.document(receipt["listed_from"]))  # noqa: B023
-    assert int((net.folder / "previous/revision").read_text().split()[1]) > 2**30
     assert net.run("audit receipt", net.folder / "previous")["verdict"] == "honoured"
+
+
+@needs_earlier
+def test_a_relay_whose_agent_counts_stays_listed_and_must_upgrade_to_change(bare: Testnet) -> None:
+    net = bare
+    with release(EARLIER):
+        net.up("--period", "6s", "--relays", "20", "--caches", "1")
+        relay = net.upload("counting", net.authorities[0])["id"]
+    before = ids(net.published(net.authorities[0]))
+    for node in net.authorities:
+        node.kill()
+    for node in net.authorities:
+        upgrade(net, node)
+    wait_for("version 8", lambda: b"\nmerge 8\n" in net.authorities[0].document(), seconds=90)
+    assert relay in before <= ids(net.authorities[0].document())
+    options = "--network", net.network_file, "--dir", net.folder / "counting", "--listen", "127.0.0.1:0"
+    with release(EARLIER):
+        refused = lanternway("relay", *options, "--nickname", "changed", "--once")
+    assert refused.returncode == 1 and "upgrade the agent" in refused.stderr
+    assert net.upload("counting", net.authorities[0], "--nickname", "changed")["id"] == relay

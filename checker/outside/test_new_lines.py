@@ -98,14 +98,14 @@ def test_the_previous_release_votes_beside_this_one_and_follows_its_lists_after(
     wait_for("nine votes", lambda: len(lines(net.published(late[0]), "votes")[0]) == 1 + 9)
     file = net.published(late[0])
     assert len(lines(file, "votes")[0]) == 1 + 9, "the previous release reads the votes of the five"
-    assert lines(file, "merge") == [["6"]]
+    assert lines(file, "merge") == [["7"]]
     (net.folder / "second.pub").write_text("07" * 32)
     extras = "--capabilities", "udp", "--second-key", net.folder / "second.pub"
 
     for node in late:
         node.kill()
         upgrade(net, node)
-    wait_for("version 7", lambda: lines(net.caches[0].document(), "merge") == [["7"]], seconds=90)
+    wait_for("version 8", lambda: lines(net.caches[0].document(), "merge") == [["8"]], seconds=90)
     wait_for("the parameters", lambda: lines(net.caches[0].document(), "int-param"), seconds=90)
     wait_for("the mirror", lambda: lines(net.caches[0].document(), "fallback"), seconds=90)
     assert net.caches[0].command[0] == PREVIOUS

@@ -10,7 +10,7 @@ from rig.product import lanternway, release
 from rig.waiting import wait_for
 
 from .record_release import await_handovers
-from .test_upgrade import PREVIOUS, needs_previous, set_clocks, unpack, upgrade
+from .test_upgrade import EARLIER, needs_earlier, set_clocks, unpack, upgrade
 from .testnet import Testnet
 
 
@@ -37,12 +37,12 @@ def await_log(net: Testnet, *, is_kept: bool) -> None:
     wait_for("the other merge version", has_moved)
 
 
-@needs_previous
+@needs_earlier
 def test_a_log_that_has_ended_outlasts_a_lost_data_folder(
     bare: Testnet, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     net = bare
-    with release(PREVIOUS):
+    with release(EARLIER):
         resume_0_4(net, monkeypatch)
         await_log(net, is_kept=True)
         wait_for("some leaves", lambda: net.run("audit log")["size"] > 1)
@@ -86,30 +86,11 @@ def test_capabilities_that_were_announced_once_outlast_an_order_back(
 ) -> None:
     net = bare
     resume_0_4(net, monkeypatch)
-    file = await_version(net, 7)
+    file = await_version(net, 8)
     assert lines(file, "merge-before") == [["6"]]
     assert_no_way_back_to_4(net, file)
     net.upload("relay", net.authorities[0], "--capabilities", "rare.1")
     wait_for("its capability", lambda: b"rare.1" in net.authorities[0].document())
-    for version in 6, 7:
+    for version in 6, 8:
         order_merge_version(net, version)
         assert b" can=rare.1" in await_version(net, version)
-
-
-@needs_previous
-def test_both_releases_merge_alike_if_the_previous_one_carries_an_order_back_to_4(
-    bare: Testnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    net = bare
-    with release(PREVIOUS):
-        resume_0_4(net, monkeypatch)
-    await_version(net, 6)
-    # Neither release has six authorities.
-    for node in net.authorities[4:]:
-        node.kill()
-        upgrade(net, node)
-        file = net.published(node)
-    assert_no_way_back_to_4(net, file)
-    with release(PREVIOUS):
-        order_merge_version(net, 4)
-    await_version(net, 4)

@@ -1,7 +1,8 @@
 """Networks that earlier releases made go on under this one.
 
-`LANTERNWAY_PREVIOUS` names the binary of release 0.5.1, which is commit f84debaa. The older releases aren't
-run: `record_release.py` has packed a network of every one, which is resumed with clocks set back to its end.
+`LANTERNWAY_PREVIOUS` names the binary of release 0.6, which is commit 67056cc8. `LANTERNWAY_EARLIER` names that
+of 0.5.1, commit f84debaa, whose authorities link to none of this release. `record_release.py` has packed a
+network of every release, which is resumed with clocks set back to its end.
 """
 
 import base64
@@ -29,6 +30,8 @@ from .testnet import Testnet
 
 PREVIOUS = os.environ.get("LANTERNWAY_PREVIOUS", "")
 needs_previous = pytest.mark.skipif(not PREVIOUS, reason="LANTERNWAY_PREVIOUS is not set")
+EARLIER = os.environ.get("LANTERNWAY_EARLIER", "")
+needs_earlier = pytest.mark.skipif(not EARLIER, reason="LANTERNWAY_EARLIER is not set")
 FIXTURES = Path(__file__).parents[2] / "crates/authority/tests/fixtures"
 
 
@@ -75,7 +78,8 @@ def set_clocks(patch: pytest.MonkeyPatch, time_ms: int) -> None:
 
 
 @pytest.mark.parametrize(
-    ("earlier", "merge"), [("0.1", 3), ("0.2", 3), ("0.3", 3), ("0.4", 4), ("0.5", 5), ("0.5.1", 6)]
+    ("earlier", "merge"),
+    [("0.1", 3), ("0.2", 3), ("0.3", 3), ("0.4", 4), ("0.5", 5), ("0.5.1", 6), ("0.6", 7)],
 )
 def test_all_nine_are_lost_on_a_copy_of_an_older_releases_data_and_nothing_else_is(
     bare: Testnet, monkeypatch: pytest.MonkeyPatch, earlier: str, merge: int
@@ -178,7 +182,7 @@ def test_a_release_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(bare
         first = net.on_time(period + 1, net.authorities)
         assert lines(first, "parent") == [[str(period), net.verified(last).digest]]
         assert len(lines(first, "signature")) == 9
-        assert lines(first, "merge") == [["6"]]
+        assert lines(first, "merge") == [["7"]]
         assert lines(first, "key") == lines(last, "key")
         assert acknowledged | ids(last) <= ids(first)
         assert ids(last, "cache") <= ids(first, "cache")
@@ -188,7 +192,7 @@ def test_a_release_is_upgraded_one_at_a_time_with_no_receipt_or_period_lost(bare
     period = period_of(last) + 2
     last = net.on_time(period, net.authorities)
     assert not lost_at_upgrade(net)
-    assert lines(last, "merge") == [["7"]]
+    assert lines(last, "merge") == [["8"]]
     assert acknowledged <= ids(last)
     assert "Running" in flags_of(net, last, "veteran")
 
@@ -243,9 +247,11 @@ def test_clients_and_servers_of_two_releases_work_together(bare: Testnet, older:
 
 
 @needs_previous
-def test_the_upgrade_notices_each_restored_backup_and_nothing_else(bare: Testnet) -> None:
+@needs_earlier
+@pytest.mark.parametrize("binary", [PREVIOUS, EARLIER], ids=["previous", "earlier"])
+def test_the_upgrade_notices_each_restored_backup_and_nothing_else(bare: Testnet, binary: str) -> None:
     net = bare
-    with release(PREVIOUS):
+    with release(binary):
         net.up("--period", "8s", "--relays", "20", "--caches", "1")
         net.on_time(net.next_round(), net.authorities)
     # No vote follows the backups, so peers can't expose them.
@@ -256,7 +262,8 @@ def test_the_upgrade_notices_each_restored_backup_and_nothing_else(bare: Testnet
             shutil.copytree(
                 node.home / folder, node.home / "backup" / folder, ignore=shutil.ignore_patterns(".*")
             )
-    promised = {net.upload(f"relay-{node.name}", node)["id"] for node in restored}
+    with release(binary):
+        promised = {net.upload(f"relay-{node.name}", node)["id"] for node in restored}
     for seat, node in enumerate(net.authorities):
         node.kill() if seat % 2 else node.reboot()
     for node, command in zip(restored, restores, strict=True):
@@ -274,13 +281,13 @@ def files_of(node: Node) -> dict[Path, bytes]:
     return {path: path.read_bytes() for path in paths if path.is_file() and path.suffix != ".draft"}
 
 
-@needs_previous
-def test_the_previous_release_refuses_newer_folders_and_harms_nothing(bare: Testnet) -> None:
+@needs_earlier
+def test_an_earlier_release_refuses_newer_folders_and_harms_nothing(bare: Testnet) -> None:
     net = bare
     net.up("--period", "4s", "--relays", "20", "--caches", "1")
 
     def refusal(node: Node) -> str:
-        with release(PREVIOUS):
+        with release(EARLIER):
             result = lanternway(*node.command[1:])
         assert result.returncode == 1
         return result.stderr

@@ -1,6 +1,6 @@
 """What runs beside the authorities goes on through their upgrade, and keeps its data through its own.
 
-`LANTERNWAY_PREVIOUS` names the binary of release 0.5.1.
+`LANTERNWAY_PREVIOUS` names the binary of release 0.6.
 """
 
 import os
@@ -77,7 +77,7 @@ def test_services_outlast_the_authorities_upgrade_and_keep_their_data_through_th
         node.kill()
         upgrade(net, node)
         wait_for(f"{node.name} to serve", node.document)
-    wait_for("version 7", lambda: lines(net.caches[0].document(), "merge") == [["7"]], seconds=90)
+    wait_for("version 8", lambda: lines(net.caches[0].document(), "merge") == [["8"]], seconds=90)
     last = await_all(net)
     periods = range(period_of(first), period_of(last) + 1)
     held = {period: file for period in periods if (file := net.authorities[0].document(period))}

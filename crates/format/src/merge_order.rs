@@ -60,8 +60,8 @@ impl MergePlan {
 
     /// Refuses a return to a version that lists no [`Extras`], since it would drop those of every relay.
     ///
-    /// No such order is made or carried any more. One that an authority of release 0.5 carries is still
-    /// [carried out](Self::allows), or the two releases would merge different lists.
+    /// No such order is made or carried, and a round takes no vote with one. The merge still [allows](Self::allows)
+    /// it, since audits repeat the lists that carried one out.
     pub fn check_return(&self, version: u32) -> Result<(), OrderError> {
         match version < self.next.min(Extras::MERGE_VERSION) {
             true => Err(OrderError::LossyReturn(version)),

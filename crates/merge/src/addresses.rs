@@ -3,7 +3,7 @@
 use std::{collections::HashMap, net::SocketAddr};
 
 use lanternway_format::{
-    Entry, Flags,
+    Entry, Flags, Height, Standing,
     admission::{Crowding, Prefix, Width, params::Rules},
 };
 
@@ -21,10 +21,43 @@ const WIDE_CONFIRMATIONS: u32 = 4 * NARROW_CONFIRMATIONS;
 /// What an entry is to the limits on addresses.
 #[derive(Clone, Copy)]
 pub(crate) struct AddressClaim {
-    /// It was usable in the parent, on the same host.
-    pub is_incumbent: bool,
+    pub turn: Turn,
     /// Its second address isn't listed, and the votes say that it answers.
     pub second_answers: bool,
+}
+
+/// The order in which entries get an address's places. Of equals, the lower id goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Turn {
+    /// The parent gave it no place on this host.
+    is_outsider: bool,
+    /// It has no age yet. Before version 8, age doesn't count.
+    is_new: bool,
+    /// The height from which the parent counts its age.
+    since: Height,
+}
+
+impl Turn {
+    pub fn of(version: Version, rules: &Rules, before: Option<&Entry>, entry: &Entry) -> Self {
+        let stays = before.filter(|it| Crowding::same_host(&it.profile, &entry.profile));
+        let has_place = match version >= Version::V8 {
+            true => wants_a_place,
+            false => Entry::is_usable,
+        };
+        let has_aged =
+            |it: &&Entry| it.listed_since < it.idle_since.unwrap_or(rules.height().before(1));
+        let aged = before.filter(|it| version >= Version::V8 && has_aged(it));
+        Self {
+            is_outsider: !stays.is_some_and(has_place),
+            is_new: aged.is_none(),
+            since: aged.map_or(Height::ZERO, |it| it.listed_since),
+        }
+    }
+}
+
+/// Whether it would be in use if it were running.
+fn wants_a_place(entry: &Entry) -> bool {
+    entry.flags.contains(Flags::VALID) && entry.profile.standing == Standing::Active
 }
 
 pub(crate) fn limit(
@@ -34,18 +67,29 @@ pub(crate) fn limit(
     entries: &mut [Entry],
     claims: &[AddressClaim],
 ) {
-    // Past the limit on an address, the newcomers lose `Valid`.
-    for turn in [true, false] {
-        let in_turn = entries.iter_mut().zip(claims);
-        for (entry, _) in in_turn.filter(|(_, claim)| claim.is_incumbent == turn) {
-            if !entry.is_usable() {
-                continue;
-            }
+    let mut in_turn = Vec::from_iter(0..entries.len());
+    in_turn.sort_by_key(|index| claims[*index].turn);
+    let mut places = crowding.clone();
+    for index in in_turn {
+        let entry = &mut entries[index];
+        let is_past_the_limit = version >= Version::V8
+            && wants_a_place(entry)
+            && places.add(entry.profile.address()).is_err();
+        if entry.is_usable() {
+            // Past the limit on an address, the newcomers lose `Valid`.
             if crowding.add(entry.profile.address()).is_err() {
                 entry.flags -= Flags::VALID;
             } else if entry.second_confirmed {
                 entry.second_confirmed = crowding.add(second(entry)).is_ok();
             }
+        }
+        // A newcomer may use the place of one that is down, until that returns. It doesn't begin to age meanwhile:
+        // nor does the idle entry, which would otherwise come second after its next outage.
+        if is_past_the_limit
+            && claims[index].turn.is_new
+            && (entry.is_usable() || entry.idle_since.is_none())
+        {
+            (entry.listed_since, entry.idle_since) = (rules.height(), None);
         }
     }
     if claims.iter().any(|claim| claim.second_answers) {

@@ -10,7 +10,7 @@ use lanternway_format::{
 
 use crate::{
     Ballot, Opinion, Revisions, Version,
-    addresses::{self, AddressClaim},
+    addresses::{self, AddressClaim, Turn},
     budget::{
         cost::{self, Vocabulary},
         size::Size,
@@ -302,9 +302,12 @@ impl Merger<'_> {
         let verdict = continued.and_then(|(_, before)| self.second_answers(before, profile));
         entry.second_confirmed &= verdict != Some(false);
         let claim = AddressClaim {
-            is_incumbent: parent.is_some_and(|(_, before)| {
-                before.is_usable() && Crowding::same_host(&before.profile, profile)
-            }),
+            turn: Turn::of(
+                self.version,
+                self.rules,
+                parent.map(|(_, before)| before),
+                entry,
+            ),
             second_answers: verdict == Some(true) && !entry.second_confirmed,
         };
         if self.version >= Version::V4 {

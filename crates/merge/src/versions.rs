@@ -21,6 +21,8 @@ pub enum Version {
     V6 = 6,
     /// Those of release 0.6. They too add only what readers of earlier releases carry unread.
     V7 = 7,
+    /// Those of release 0.7. A relay keeps its place on a crowded address through an outage.
+    V8 = 8,
 }
 
 impl Version {
@@ -29,10 +31,10 @@ impl Version {
     pub const OLDEST: Self = Self::V3;
 
     /// The rules that a new network starts with.
-    pub const NEWEST: Self = Self::V7;
+    pub const NEWEST: Self = Self::V8;
 
     /// All that this release has, ascending.
-    pub const ALL: [Self; 5] = [Self::V3, Self::V4, Self::V5, Self::V6, Self::V7];
+    pub const ALL: [Self; 6] = [Self::V3, Self::V4, Self::V5, Self::V6, Self::V7, Self::V8];
 
     /// The rules that made a document, or the nearest that this release has.
     pub fn of<E>(body: &Body<E>) -> Self {

@@ -189,9 +189,9 @@ fn an_order_cannot_be_replayed_and_the_later_of_two_counts() {
 #[test]
 fn a_program_without_the_version_merges_nothing_until_it_is_ordered_back() {
     let mut chain = Chain::new(4);
-    assert_eq!(chain.next(&[8; 9], &[]), Ok(3));
-    assert_eq!(chain.next(&[8; 9], &[]), Err(UnknownVersion(8)));
-    assert_eq!(chain.next(&[8; 9], &[&order(3, 2, 6)]), Ok(3));
+    assert_eq!(chain.next(&[9; 9], &[]), Ok(3));
+    assert_eq!(chain.next(&[9; 9], &[]), Err(UnknownVersion(9)));
+    assert_eq!(chain.next(&[9; 9], &[&order(3, 2, 6)]), Ok(3));
 }
 
 #[test]

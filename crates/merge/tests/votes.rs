@@ -156,7 +156,7 @@ fn a_measured_flag_takes_a_majority_of_the_votes_and_lifting_a_sanction_one_of_t
 #[test]
 fn this_release_runs_its_own_merge_and_the_one_before() {
     let merges = Merges::default();
-    assert_eq!(merges.versions(), [3, 4, 5, 6, MERGE_VERSION]);
+    assert_eq!(merges.versions(), [3, 4, 5, 6, 7, MERGE_VERSION]);
     assert_eq!(
         [MERGE_VERSION, MERGE_VERSION + 1].map(|version| merges.can_run(version)),
         [true, false]

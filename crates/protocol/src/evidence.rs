@@ -372,6 +372,8 @@ pub enum EvidenceError {
     Signature(#[from] EndorsementError),
     #[error("a vote's merge order is not valid: {0}")]
     MergeOrder(#[from] lanternway_format::ApprovalError),
+    #[error(transparent)]
+    LossyOrder(#[from] lanternway_format::OrderError),
     #[error("the vote of seat {0} carries a merge order for other periods")]
     LapsedOrder(Seat),
     #[error(transparent)]

@@ -46,7 +46,7 @@ fn six_approvals_order_a_merge_version_once() {
 
     let status = succeed(dir, "status --network network.toml").to_string();
     assert!(
-        status.matches(r#""merge_versions":[3,4,5,6,7]"#).count() >= 9,
+        status.matches(r#""merge_versions":[3,4,5,6,7,8]"#).count() >= 9,
         "{status}"
     );
 }

@@ -87,7 +87,7 @@ impl World {
         if let Some(version) = self.only {
             return by(version);
         }
-        let [oldest, fourth, fifth, sixth, newest] = Version::ALL.map(by);
+        let [oldest, fourth, fifth, sixth, seventh, newest] = Version::ALL.map(by);
         let but_for_stable = |body: &Body| {
             let mut body = body.clone();
             for entry in &mut body.entries {
@@ -101,8 +101,12 @@ impl World {
             body
         };
         assert!(
-            sixth == as_version_6(newest.clone()),
+            sixth == as_version_6(seventh.clone()),
             "versions 6 and 7 disagree"
+        );
+        assert!(
+            seventh == as_version_7(newest.clone()),
+            "versions 7 and 8 disagree"
         );
         assert!(
             but_for_stable(&fifth) == but_for_stable(&sixth),
@@ -221,6 +225,13 @@ pub fn lift_range_sizes(body: &mut Body) {
 fn as_version_6(mut body: Body) -> Body {
     body.merge_version = 6;
     (body.unknown_annex_lines).retain(|line| !line.starts_with("left"));
+    body.commit_to_parts();
+    body
+}
+
+/// A body without what version 8 adds.
+fn as_version_7(mut body: Body) -> Body {
+    body.merge_version = 7;
     body.commit_to_parts();
     body
 }

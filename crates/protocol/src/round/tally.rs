@@ -163,7 +163,9 @@ impl Votes {
                         continue;
                     }
                     Ok(parent) => {
-                        (held.signed.open(&cx.trust, parent.as_ref())).map(|vote| (vote, parent))
+                        let vote = held.signed.open(&cx.trust, parent.as_ref());
+                        (vote.and_then(|vote| without_lossy_order(vote, parent.as_ref())))
+                            .map(|vote| (vote, parent))
                     }
                     Err(_) if vote.is_parent_put_off && leader.is_none() => continue,
                     Err(digest) => {
@@ -332,4 +334,18 @@ fn find_parent<'a>(
         published.or_else(|| body(digest).cloned()).ok_or(digest)
     };
     parent.map(find).transpose()
+}
+
+/// Refuses a vote whose order would drop relays' data. No honest authority carries one, but a liar may have kept it
+/// from release 0.5.1. Audits must still open such votes, and so the merge can't ignore the order.
+fn without_lossy_order(
+    vote: Vote,
+    parent: Option<&UnverifiedDocument>,
+) -> Result<Vote, EvidenceError> {
+    let plan = lanternway_merge::plan_after(parent.map(|it| &**it.unverified_body()));
+    let order = vote.settings.merge.order.as_ref();
+    if let Some(order) = order.filter(|it| Some(it.version) == plan.before) {
+        plan.check_return(order.version)?;
+    }
+    Ok(vote)
 }

@@ -98,7 +98,7 @@ fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power(
         rig.give(Input::MergeOrder(Some(order))).unwrap();
         rig.wait_for_cut();
         let offer = rig.opened_vote().settings.merge;
-        assert_eq!(offer.versions, [3, 4, 5, 6, MERGE_VERSION]);
+        assert_eq!(offer.versions, [3, 4, 5, 6, 7, MERGE_VERSION]);
         offer.order.is_some()
     };
     assert!(carries(MERGE_VERSION, (6, ROUND), 6));
@@ -271,7 +271,7 @@ fn a_leader_proposes_no_such_body_and_an_order_to_go_back_ends_the_fault() {
 }
 
 #[test]
-fn its_own_vote_carries_no_order_back_to_a_version_that_drops_capabilities() {
+fn it_neither_carries_nor_takes_an_order_back_to_a_version_that_drops_capabilities() {
     for before in [4, 5] {
         let mut rig = Rig::with(|body| {
             body.merge_version = 6;
@@ -283,10 +283,14 @@ fn its_own_vote_carries_no_order_back_to_a_version_that_drops_capabilities() {
             });
         });
         let order = order(&rig, before, (6, ROUND), 6);
-        rig.give(Input::MergeOrder(Some(order))).unwrap();
+        rig.give(Input::MergeOrder(Some(order.clone()))).unwrap();
         rig.wait_for_cut();
         let carried = rig.opened_vote().settings.merge.order;
         assert_eq!(carried.is_some(), before == 5);
+        let vote = rig.vote(1, |vote| vote.settings.merge.order = Some(order));
+        let refusal = EvidenceError::LossyOrder(lanternway_format::OrderError::LossyReturn(4));
+        let outcome = rig.hear(1, Message::Vote(vote));
+        assert_eq!(outcome.err(), (before == 4).then(|| refusal.into()));
     }
 }
 
@@ -313,7 +317,8 @@ fn no_first_document_of_an_old_merge_version_is_prepared() {
         (5, false, 5),
         (6, false, 6),
         (7, false, 7),
-        (3, true, 7),
+        (8, false, 8),
+        (3, true, 8),
     ] {
         let (mut rig, mut votes) = founding(&[offered]);
         if has_seventh {
