@@ -148,6 +148,7 @@ pub fn descriptor(network: &TestNetwork, number: u8) -> SignedDescriptor {
     let mut descriptor = testing::descriptor(number.into(), GENESIS);
     descriptor.profile = entry(number.into()).profile;
     descriptor.profile.identity = key.public();
+    descriptor.profile.revision = lanternway_format::revision::at(GENESIS);
     if descriptor.profile.family.is_some() {
         descriptor.join_family(&network.network, &open_key("family", 0));
     }

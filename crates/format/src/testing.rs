@@ -69,6 +69,13 @@ pub fn descriptor(number: u32, published: Timestamp) -> Descriptor {
     }
 }
 
+/// The same with that time for its revision, since authorities take no counter.
+pub fn upload(number: u32, published: Timestamp) -> Descriptor {
+    let mut descriptor = descriptor(number, published);
+    descriptor.profile.revision = crate::revision::at(published);
+    descriptor
+}
+
 /// Relay `number`, running and valid.
 pub fn entry(number: u32) -> Entry {
     let profile = descriptor(number, Timestamp(0)).profile;

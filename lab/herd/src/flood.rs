@@ -338,7 +338,7 @@ impl Flooder {
             return rand::rng().random_iter().take(300).collect();
         }
         let key = SecretKey::generate();
-        let mut descriptor = testing::descriptor(0, self.target.clock.now());
+        let mut descriptor = testing::upload(0, self.target.clock.now());
         // The server's own port, so that its probe goes nowhere else.
         descriptor.profile.ipv4 = self.target.address.to_string().parse().ok();
         if kind == 2 {

@@ -120,7 +120,7 @@ fn bad_input_is_refused_with_its_cause_and_harms_nothing() {
         panic!("loopback is IPv4")
     };
     let signed = |network: &Network, published| {
-        let mut descriptor = testing::descriptor(1, published);
+        let mut descriptor = testing::upload(1, published);
         descriptor.profile.ipv4 = Some(silent);
         descriptor
             .sign(network, &testing::key("relay", 1))

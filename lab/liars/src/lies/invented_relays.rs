@@ -99,7 +99,7 @@ fn name(cabal: &mut Cabal, vote: &mut Vote, upload: Digest, certificate: Certifi
 
 fn invent(cabal: &mut Cabal) -> Option<(Certificate, Newcomer)> {
     let key = testing::key("invented", cabal.period.0);
-    let mut descriptor = testing::descriptor(0, cabal.schedule().cut(cabal.period));
+    let mut descriptor = testing::upload(0, cabal.schedule().cut(cabal.period));
     descriptor.profile.identity = key.public();
     descriptor.profile.ipv4 = Some(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1));
     let opinion = Opinion {

@@ -56,8 +56,6 @@ pub enum Renewal {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Revisions {
-    /// The listed one, which is a counter. Honest authorities refuse all these.
-    Counted,
     /// The time at which it begins.
     #[default]
     Timed,

@@ -276,7 +276,7 @@ impl Dice {
             pace_ms: self.maybe(3, 1, 200),
             again_ms: self.maybe(2, 200, 20_000),
             renews: self.pick(&RENEWALS),
-            revisions: self.pick(&[Revisions::Counted, Revisions::Timed, Revisions::Last]),
+            revisions: self.pick(&[Revisions::Timed, Revisions::Timed, Revisions::Last]),
             keys: self.pick(&[
                 Keys::New,
                 Keys::New,

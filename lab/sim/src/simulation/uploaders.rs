@@ -300,7 +300,6 @@ impl<'a> Simulation<'a> {
         };
         if uploader.keys != Keys::Unchanged {
             match uploader.revisions {
-                Revisions::Counted => {}
                 Revisions::Timed => descriptor.profile.revision = revision::at(ORIGIN + span.start),
                 Revisions::Last => descriptor.profile.revision = u32::MAX - 2,
             }
