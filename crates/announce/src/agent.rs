@@ -3,6 +3,7 @@
 mod scribe;
 mod signing;
 mod watching;
+mod withdrawal;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -10,35 +11,48 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternway_format::{
-    Descriptor, Document, Network, Period, Schedule, SignedDescriptor, Standing, Timestamp, Trust,
-    Word,
+    Descriptor, Document, Network, Period, RelayCertificateError, Schedule, SignedDescriptor,
+    Timestamp, Trust, Word,
 };
 use lanternway_net::{Tcp, Transport, system_time};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::scribe::Scribe;
-use self::signing::Told;
+use self::signing::Order;
 use self::watching::Coverage;
-use crate::listing::{self, Truce};
+use self::withdrawal::Sighting;
+use crate::listing::Truce;
 use crate::upload::{NoteFailure, upload_noting};
 use crate::{
-    Acknowledgement, Description, Event, Identity, Margin, NoReceipt, ProbeLog, UploadError,
-    old_key, published, succession, upload, upload_order, vouching,
+    Acknowledgement, Description, Event, Identity, Key, Margin, NoReceipt, ProbeLog, ToldClock,
+    UploadError, old_key, succession, testimony, upload, upload_order, vouching,
 };
 use crate::{PATIENCE, probe::Responder};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const MAX_LOOK_INTERVAL: Duration = Duration::from_secs(1);
-/// The longest that it stays away when told to, since the reason may end sooner.
-const MAX_WAIT_PERIODS: u32 = 24;
+/// How long it first stays away when told to. That doubles up to a period, since nobody signs such a word.
+const FIRST_WAIT: Duration = Duration::from_secs(60);
 
-type Outcome = Result<(SignedDescriptor, Acknowledgement), NoReceipt>;
+/// Why a try got no receipt.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+enum Failure {
+    Authorities(#[from] NoReceipt),
+    Key(#[from] RelayCertificateError),
+}
+
+type Outcome = Result<(SignedDescriptor, Acknowledgement), Failure>;
+type Preference = dyn Fn() -> Option<Word> + Send + Sync;
 type NoteReceipt = dyn Fn(&SignedDescriptor, &Acknowledgement) + Send + Sync;
 
 /// Uploads a descriptor until it has a receipt, and again when it changes or a document lacks it.
 ///
 /// A listing lasts for as long as the probes are answered, so nothing is uploaded on a timer.
+///
+/// Making an agent is a command of the operator, which outranks all earlier ones, even a farewell. So keep one for the
+/// life of the process, and change its [`Description`] and its [`Key`] in place.
 pub struct Agent {
     trust: Trust,
     /// The period of the last document that it has gone by.
@@ -46,24 +60,22 @@ pub struct Agent {
     /// That of the last one in which it could have looked for its listing.
     watched: Option<Period>,
     owners_trust: Option<Box<dyn Fn() -> Trust + Send + Sync>>,
-    key: Arc<dyn Identity>,
+    key: Key,
     description: Description,
     changes: watch::Receiver<Descriptor>,
     /// What is to be listed, but for its revision and date.
     wanted: Descriptor,
     /// That, once it is signed.
     signed: Option<SignedDescriptor>,
-    /// Above each revision that its key is known to have signed.
-    least_revision: u32,
-    told: Option<Told>,
+    order: Order,
+    clock: ToldClock,
     /// Those that sent no reply to the last question for the time.
     unreached: BTreeSet<Word>,
     margin: Margin,
-    /// The last revision for which this agent got a receipt.
-    acknowledged: Option<u32>,
     /// That of its first receipt. A farewell in another document is from before it was started.
     first_coverage: Option<Coverage>,
-    first_choice: Option<Word>,
+    sighting: Option<Sighting>,
+    first_choice: Box<Preference>,
     transport: Arc<dyn Transport>,
     probes: Arc<ProbeLog>,
     truce: Truce,
@@ -79,8 +91,6 @@ pub struct Agent {
     key_alone_failed: Option<Period>,
     /// A revision that the authorities have, and the period by which a document shows it if it has a receipt.
     unseen: Option<(u32, Period)>,
-    /// The first time that it was told.
-    started: Option<Timestamp>,
     /// While the network takes no capabilities or second key, the relay is listed without them.
     omits_extras: bool,
 }
@@ -88,7 +98,7 @@ pub struct Agent {
 impl Agent {
     /// An agent for a descriptor whose identity must be `key`'s.
     ///
-    /// It signs the authorities' time as the revision, unless the descriptor's own is higher.
+    /// Its first revision is the authorities' time as of now, unless the descriptor's own is higher.
     pub fn new(
         network: Arc<Network>,
         key: impl Identity,
@@ -99,19 +109,19 @@ impl Agent {
             changes: description.changes(),
             wanted: description.get(),
             signed: None,
-            least_revision: description.get().profile.revision,
-            told: None,
+            order: Order::new(),
+            clock: ToldClock::default(),
             unreached: BTreeSet::new(),
             margin: Margin::default(),
             trust: Trust::new(network),
             seen: None,
             watched: None,
             owners_trust: None,
-            key: Arc::new(key),
+            key: Key::new(Arc::new(key)),
             description,
-            acknowledged: None,
             first_coverage: None,
-            first_choice: None,
+            sighting: None,
+            first_choice: Box::new(|| None),
             transport: Arc::new(Tcp),
             probes: Arc::default(),
             truce: Truce::default(),
@@ -123,7 +133,6 @@ impl Agent {
             promised: None,
             key_alone_failed: None,
             unseen: None,
-            started: None,
             omits_extras: false,
         }
     }
@@ -131,8 +140,14 @@ impl Agent {
     /// Tries this authority before the others, which are tried in [`upload_order`].
     #[must_use]
     pub fn prefer(self, authority: Option<Word>) -> Self {
+        self.preferring(move || authority.clone())
+    }
+
+    /// As [`prefer`](Self::prefer), for a choice that may change.
+    #[must_use]
+    pub fn preferring(self, authority: impl Fn() -> Option<Word> + Send + Sync + 'static) -> Self {
         Self {
-            first_choice: authority,
+            first_choice: Box::new(authority),
             ..self
         }
     }
@@ -206,6 +221,16 @@ impl Agent {
         self.probes.clone()
     }
 
+    /// Where to put a renewed signing key.
+    pub fn key(&self) -> Key {
+        self.key.clone()
+    }
+
+    /// The time by which to judge such a key.
+    pub fn clock(&self) -> ToldClock {
+        self.clock.clone()
+    }
+
     /// What answers this relay's probes, and notes them in the [log](Self::probe_log).
     pub fn responder(&self) -> Responder {
         Responder {
@@ -262,21 +287,15 @@ impl Agent {
     ) -> ControlFlow<T, (SignedDescriptor, Period)> {
         let period_length = self.trust.network().schedule().length;
         let mut retry = lanternway_net::Backoff::new(FIRST_RETRY, period_length / 4);
+        let (mut longest_wait, mut told_fault) = (FIRST_WAIT, None);
         loop {
+            let mut renewals = self.key.changes();
             if let Some(document) = newest() {
                 self.go_by(&document);
                 if self.has_wrong_extras() {
                     self.revise();
                 }
-                let own = &self.wanted.profile;
-                if own.standing != Standing::Retired
-                    && listing::is_retired(&document, &own.identity)
-                {
-                    match self.stand_down(Event::Retired, newest, report).await? {}
-                }
-                if self.is_withdrawn(&document) {
-                    match self.stand_down(Event::Withdrawn, newest, report).await? {}
-                }
+                self.heed(&document, newest, report).await?;
             }
             if let Some(trust) = &self.owners_trust {
                 self.trust = trust();
@@ -287,16 +306,24 @@ impl Agent {
                     report(Event::Acknowledged(&signed, &acknowledgement))?;
                     return ControlFlow::Continue((signed, acknowledgement.listed_from));
                 }
-                Err(error) => error,
+                Err(Failure::Authorities(error)) => error,
+                Err(Failure::Key(cause)) => {
+                    if told_fault.replace(cause) != Some(cause) {
+                        report(Event::CannotSign(cause))?;
+                    }
+                    tokio::select! {
+                        _ = self.changes_within(period_length) => {}
+                        _ = renewals.changed() => {}
+                    }
+                    self.revise();
+                    continue;
+                }
             };
-            if error.is_retirement(&self.trust) {
-                let period = self.trust.network().schedule().period_at(self.now());
-                report(Event::Retired(period))?;
-                match self.stand_down(Event::Retired, newest, report).await? {}
-            }
+            told_fault = None;
+            let round = self.trust.network().schedule().round_at(self.now());
             if self.seen.is_none()
                 && !self.wanted.profile.extras.is_empty()
-                && published::is_none(&*self.transport, &self.trust).await
+                && testimony::is_no_list(&*self.transport, &self.trust, round).await
             {
                 tracing::warn!(
                     "a network with no list takes no capabilities or second key; they will be announced once it has one"
@@ -309,7 +336,9 @@ impl Agent {
             let wait = error.wait(&self.trust);
             if let Some(told) = wait {
                 self.upload_key_alone(newest).await;
-                pause += told.min(period_length * MAX_WAIT_PERIODS);
+                longest_wait = longest_wait.min(period_length);
+                pause += told.min(longest_wait);
+                longest_wait *= 2;
                 let later = past_round(self.trust.network().schedule(), self.now() + pause);
                 if !later.is_zero() {
                     pause += later + (period_length / 4).mul_f64(rand::random());
@@ -326,9 +355,14 @@ impl Agent {
                     "the list has an old onion key, so the relay loses Running until the new one gets a receipt"
                 );
             }
+            let has_later_rival = self.note_rivals(&error);
             let has_changed = match wait {
                 Some(_) => self.wait_for_room(pause, newest).await,
-                None => self.changes_within(pause).await,
+                None => tokio::select! {
+                    has_changed = self.changes_within(pause), if !has_later_rival => has_changed,
+                    () = tokio::time::sleep(pause), if has_later_rival => false,
+                    _ = renewals.changed() => false,
+                },
             };
             if has_changed {
                 self.revise();
@@ -366,29 +400,35 @@ impl Agent {
 
     /// Tries every authority, and once more if they ask for a higher revision.
     async fn upload(&mut self, newest: &impl Fn() -> Option<Document>) -> Outcome {
-        let error = match self.try_for_vouched(newest).await {
-            Ok(acknowledged) => return Ok(acknowledged),
-            Err(error) => error,
+        let error = match self.try_for_settled(newest).await {
+            Err(Failure::Authorities(error)) if !error.conflicts().is_empty() => error,
+            outcome => return outcome,
         };
+        // With three down, one conflict leaves no quorum. But it may be a liar's, so it is heeded ever less often,
+        // because each revision takes one of the places that the key has until the next document.
         let conflicts = error.conflicts();
-        if conflicts.is_empty() {
-            return Err(error);
-        }
-        // Only a figure that an honest authority reaches is believed. But with three down one conflict leaves no
-        // quorum, so after any other it signs a later second. It does so ever less often, because each revision
-        // takes one of the places that the key has until the next document.
         let vouched = conflicts.get(self.trust.committee().liars()).copied();
-        if let Some(revision) = vouched.filter(|it| self.pass(*it, newest())) {
-            let round = self.trust.network().schedule().round_at(self.now());
-            self.unseen = Some((revision, round.next()));
-        } else {
-            self.doubtful_conflicts = self.doubtful_conflicts.saturating_add(1);
-            if !self.doubtful_conflicts.is_power_of_two() {
-                return Err(error);
-            }
+        let round = self.trust.network().schedule().round_at(self.now());
+        match vouched {
+            Some(revision) => self.unseen = Some((revision, round.next())),
+            None => self.doubtful_conflicts = self.doubtful_conflicts.saturating_add(1),
+        }
+        let is_heeded = vouched.is_some() || self.doubtful_conflicts.is_power_of_two();
+        if !(is_heeded && self.pass(&conflicts, newest().as_ref())) {
+            return Err(error.into());
         }
         self.revise();
-        self.try_for_vouched(newest).await
+        self.try_for_settled(newest).await
+    }
+
+    /// Tries for a receipt that no earlier command can outrank. No other is reported.
+    async fn try_for_settled(&mut self, newest: &impl Fn() -> Option<Document>) -> Outcome {
+        loop {
+            let (signed, acknowledgement) = self.try_for_vouched(newest).await?;
+            if self.settle(&signed) {
+                return Ok((signed, acknowledgement));
+            }
+        }
     }
 
     /// Uploads a new onion key or address with what else stands, while the other changes must wait for room.
@@ -403,11 +443,11 @@ impl Agent {
         }
         let whole = self.wanted.clone();
         let alone = old_key::replaced_alone(document.body(), &whole, self.promised.as_ref());
-        let Some(alone) = alone.filter(|_| !self.is_withdrawn(&document)) else {
+        let Some(alone) = alone.filter(|_| self.stand_down_for(&document).is_none()) else {
             return;
         };
         self.want(alone);
-        match self.try_for_vouched(newest).await {
+        match self.try_for_settled(newest).await {
             Ok((_, Acknowledgement { listed_at, .. })) => tracing::info!(
                 "the new onion key or address is listed from {listed_at}, and the other changes wait"
             ),
@@ -426,13 +466,13 @@ impl Agent {
         };
         let is_ours = promised.is_some_and(|it| it.profile.revision >= known.revision);
         let cut = self.trust.network().schedule().cut(document.period());
-        let predates_us = self.started.is_none_or(|it| cut < it);
+        let predates_us = self.order.start.is_none_or(|it| cut < it.time);
         let is_unseen =
             |(revision, shown_by)| known.revision < revision && document.period() < shown_by;
         predates_us && !is_ours || self.unseen.is_some_and(is_unseen)
     }
 
-    /// Tries every authority for a receipt that a current list vouches for. No other is noted or reported.
+    /// Tries every authority for a receipt that a current list vouches for. No other is noted.
     async fn try_for_vouched(&mut self, newest: &impl Fn() -> Option<Document>) -> Outcome {
         let signed = self.descriptor_to_send().await?;
         // A liar's receipt may fail only by the confirmed list, so others get their turn.
@@ -451,7 +491,11 @@ impl Agent {
                 continue;
             }
             self.margin.end_by_receipt();
-            self.acknowledged = Some(signed.profile().revision);
+            self.sighting.get_or_insert(Sighting {
+                period: acknowledgement.listed_from,
+                height: acknowledgement.receipt.batch.height,
+                revision: None,
+            });
             let coverage = self.coverage(acknowledgement.listed_from);
             self.first_coverage.get_or_insert(coverage);
             self.promised = Some(signed.descriptor().clone());
@@ -461,7 +505,7 @@ impl Agent {
             }
             return Ok((signed, acknowledgement));
         }
-        Err(NoReceipt { failures })
+        Err(NoReceipt { failures }.into())
     }
 
     /// Checks a receipt again, by a list that the authorities confirm.
@@ -522,7 +566,8 @@ impl Agent {
     ) -> Result<Acknowledgement, NoReceipt> {
         let mut authorities = upload_order(&self.trust, &self.wanted.profile);
         authorities.retain(|authority| failed.iter().all(|(name, _)| *name != authority.name));
-        let is_preferred = |it: &Word| Some(it) == self.first_choice.as_ref();
+        let first_choice = (self.first_choice)();
+        let is_preferred = |it: &Word| Some(it) == first_choice.as_ref();
         authorities.sort_by_key(|it| (self.unreached.contains(&it.name), !is_preferred(&it.name)));
         upload_noting(
             &self.own_transport(),

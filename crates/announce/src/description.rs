@@ -11,7 +11,7 @@ use tokio::sync::watch;
 pub struct Description(watch::Sender<Descriptor>);
 
 impl Description {
-    /// A copy of it. The agent signs the authorities' time in place of its date and revision.
+    /// A copy of it. The agent signs a date and revision of its own, and this revision is the least.
     pub fn get(&self) -> Descriptor {
         self.0.borrow().clone()
     }

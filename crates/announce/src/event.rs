@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use lanternway_format::{Advice, Flags, Period, SignedDescriptor, Timestamp};
+use lanternway_format::{
+    Advice, Flags, Period, RelayCertificateError, SignedDescriptor, Timestamp,
+};
 use tracing::{error, info, warn};
 
 use crate::{Acknowledgement, NoReceipt, Unusable};
@@ -21,6 +23,8 @@ pub enum Event<'a> {
         /// When they will be tried again.
         retry_at: Timestamp,
     },
+    /// Its signing key can't sign the upload that is due. Probes are still answered, and a new key is tried at once.
+    CannotSign(RelayCertificateError),
     /// The first document to list it since the receipt, or one that changes its flags. With its weight.
     Listed(Period, Flags, u32),
     /// It is listed, but clients have stopped using it.
@@ -38,7 +42,9 @@ pub enum Event<'a> {
     },
     /// Another holder of its key has taken it out of use, so this agent uploads nothing more.
     Withdrawn(Period),
-    /// Its key has been retired, so it can never be listed again.
+    /// While it saw no documents, its entry was dropped, perhaps after a farewell. So it uploads nothing more.
+    MaybeWithdrawn(Period),
+    /// A document shows that its key has been retired, so it can never be listed again.
     Retired(Period),
     /// Its version isn't recommended, or this agent is too old or soon will be.
     Outdated(&'a Advice),
@@ -58,6 +64,7 @@ impl Event<'_> {
             Self::Failed {
                 error, retry_at, ..
             } => warn!("{error}; trying again at {retry_at}"),
+            Self::CannotSign(cause) => error!("nothing can be uploaded: {cause}"),
             Self::Listed(period, flags, weight) => {
                 info!(period = period.0, %flags, weight, "listed")
             }
@@ -84,6 +91,10 @@ impl Event<'_> {
             Self::Withdrawn(period) => warn!(
                 period = period.0,
                 "it was taken out of use with --leave; start this agent again to bring it back"
+            ),
+            Self::MaybeWithdrawn(period) => warn!(
+                period = period.0,
+                "it was dropped while this agent saw no lists, and may have been taken out of use with --leave; start this agent again to bring it back"
             ),
             Self::Retired(period) => {
                 error!(

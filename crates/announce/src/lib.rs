@@ -9,9 +9,11 @@
 
 mod addresses;
 mod agent;
+mod clock;
 mod description;
 mod event;
 mod identity;
+mod key;
 mod listing;
 mod margin;
 mod old_key;
@@ -26,9 +28,11 @@ mod vouching;
 
 pub use addresses::{AddressError, Addresses};
 pub use agent::Agent;
+pub use clock::ToldClock;
 pub use description::{Description, describe, set_addresses};
 pub use event::Event;
 pub use identity::Identity;
+pub use key::Key;
 pub use margin::Margin;
 pub use published::{coming_document, published_document};
 pub use reachability::{ProbeLog, Unusable};

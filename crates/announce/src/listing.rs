@@ -70,14 +70,6 @@ pub(crate) fn shows_retirement(document: &Document, identity: &PublicKey) -> boo
         || entry.is_some_and(|it| it.profile.standing == Standing::Retired)
 }
 
-/// Whether `document` shows that another holder of the key took it out of use, after the upload
-/// of revision `acknowledged`.
-pub(crate) fn is_withdrawn(document: &Document, identity: &PublicKey, acknowledged: u32) -> bool {
-    document.body().entry(identity).is_some_and(|entry| {
-        entry.profile.standing == Standing::Leaving && entry.profile.revision >= acknowledged
-    })
-}
-
 /// Spaces out a fight between two copies of one relay, each round of which every client downloads.
 #[derive(Default)]
 pub(crate) struct Truce {

@@ -19,7 +19,7 @@ use lanternway_net::accept::{self, PeerWait, Room};
 use lanternway_net::{probe, wire};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{Description, Identity, ProbeLog};
+use crate::{Description, Identity, Key, ProbeLog};
 
 /// The most connections open on one listener. Past it, the oldest from the busiest address are closed.
 pub const MAX_CONNECTIONS: usize = 4096;
@@ -35,7 +35,7 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub struct Responder {
     pub(crate) network: Arc<Network>,
-    pub(crate) key: Arc<dyn Identity>,
+    pub(crate) key: Key,
     pub(crate) description: Description,
     pub(crate) log: Arc<ProbeLog>,
 }
@@ -61,9 +61,10 @@ impl Responder {
                 probe::statement(&self.network, address, &nonce),
             ),
         };
-        let mut reply = Response::new(Bytes::copy_from_slice(&self.key.sign(&statement).0));
+        let key = self.key.get();
+        let mut reply = Response::new(Bytes::copy_from_slice(&key.sign(&statement).0));
         *reply.status_mut() = status;
-        if let Some(certificate) = self.key.certificate() {
+        if let Some(certificate) = key.certificate() {
             let value = certificate.to_hex().try_into().expect("hexadecimal digits");
             reply.headers_mut().insert(probe::CERTIFICATE, value);
         }

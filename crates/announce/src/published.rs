@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use lanternway_format::limits::MAX_ANNEX_BYTES;
 use lanternway_format::{
@@ -43,26 +42,6 @@ pub async fn published_document(trust: &Trust, period: Period) -> Option<Documen
             Ok(Some(_)) | Err(_) => {}
         }
     }
-}
-
-/// Whether a quorum says that it has no document at all. Fewer may only have lost their disks.
-pub(crate) async fn is_none(transport: &dyn Transport, trust: &Trust) -> bool {
-    let members = trust.committee().holders();
-    let said = join_all(members.map(|it| newest_period(transport, it))).await;
-    said.iter().filter(|it| **it == Some(0)).count() >= trust.committee().quorum()
-}
-
-async fn newest_period(transport: &dyn Transport, authority: &Member) -> Option<u64> {
-    let path = format!("{}?{}", wire::next_path(u32::MAX.into()), wire::NOW_QUERY);
-    let (server, request) = (authority.url.parse().ok()?, http::get(&path));
-    let reply = http::exchange(
-        transport,
-        &server,
-        request,
-        wire::SMALL_BYTES,
-        crate::PATIENCE,
-    );
-    wire::number(reply.await.ok()?.headers(), &wire::PERIOD)
 }
 
 async fn whole(trust: &Trust, authority: &Member, period: Period) -> Fetched<Document> {

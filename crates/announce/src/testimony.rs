@@ -4,13 +4,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use lanternway_format::{Digest, Member, Period, Receipt, Seat, Testimony, Timestamp, Trust};
 use lanternway_net::http::{self, Response};
 use lanternway_net::{Transport, wire};
 use tokio::time::{sleep, timeout};
 
-use crate::UploadError;
 use crate::published::TIMEOUT;
+use crate::{PATIENCE, UploadError};
 
 /// Long enough for a new document to reach every authority, and for a burst of clients to pass.
 const SECOND_TRY: Duration = Duration::from_millis(500);
@@ -124,6 +125,19 @@ impl<'a> Witness<'a> {
         let latest = clock + Duration::from_secs(1) + schedule.skew();
         (schedule.cut(held)..schedule.cut(held.next().next())).contains(&latest)
     }
+}
+
+/// Whether a quorum signs that it has no document at all. Fewer may only have lost their disks.
+pub(crate) async fn is_no_list(transport: &dyn Transport, trust: &Trust, round: Period) -> bool {
+    let committee = trust.committee();
+    let hear = async |(seat, member)| {
+        let nonce = Digest(rand::random());
+        let reply = request(transport, member, None, &nonce, PATIENCE).await;
+        Testimony::verify(reply.ok()?.body(), trust, seat, &nonce, round)
+    };
+    let said = join_all(committee.held_seats().zip(committee.holders()).map(hear)).await;
+    let have_none = said.iter().flatten().filter(|it| it.newest.is_none());
+    have_none.count() >= committee.quorum()
 }
 
 /// Puts the question with this nonce to `member`, by way of `origin` if there is one.

@@ -237,7 +237,7 @@ pub enum UploadError {
         revision: u32,
     },
     /// It told the time, and too few others did.
-    #[error("it told the time, but too few others did, so nothing was signed")]
+    #[error("it told the time, but too few others told the same, so nothing was signed")]
     Untimed {
         /// The period of its list in use.
         in_use: Period,
@@ -253,8 +253,8 @@ pub enum UploadError {
     /// It finds fault with the descriptor.
     #[error("refused: {0}")]
     Refused(String),
-    /// It says that the key has been retired, or that it has stamped a retirement.
-    #[error("it holds a retirement of the key")]
+    /// It says that the key has been retired, or that it has stamped a retirement. Only a list proves that.
+    #[error("it says that the key is retired")]
     Retired,
     /// It takes no more from this relay or its neighbours for now.
     #[error("postponed: {cause}")]
@@ -341,14 +341,6 @@ impl NoReceipt {
         let mut waits: Vec<_> = self.failures.iter().filter_map(wait).collect();
         waits.sort_by(|a, b| b.cmp(a));
         waits.get(trust.committee().liars()).copied()
-    }
-
-    /// Whether a quorum says that the key has been retired, which is as sure as a receipt. Fewer may have
-    /// stamped a retirement that no document will show.
-    pub fn is_retirement(&self, trust: &Trust) -> bool {
-        let failures = self.failures.iter();
-        let said = failures.filter(|(_, error)| matches!(error, UploadError::Retired));
-        said.count() >= trust.committee().quorum()
     }
 
     /// Whether so many refused the descriptor that the rest are no quorum, and no honest authority asks for

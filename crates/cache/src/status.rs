@@ -64,6 +64,10 @@ impl Status {
             Event::Missing(period) => Finding::bad(format!("document {period} doesn't list it")),
             Event::Displaced { .. } => Finding::bad("another copy of its key is listed instead"),
             Event::Withdrawn(_) => Finding::bad("it was taken out of use; restart it to return"),
+            Event::MaybeWithdrawn(_) => {
+                Finding::bad("it may have been taken out of use; restart it to return")
+            }
+            Event::CannotSign(cause) => Finding::bad(format!("it can't get listed: {cause}")),
             Event::Retired(_) => Finding::bad("its key has been retired for good; make a new one"),
             Event::Outdated(_) => return,
         };

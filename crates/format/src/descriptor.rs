@@ -318,10 +318,7 @@ pub enum DescriptorError {
 
 impl RelayCertificate {
     /// Checks that its key may say this. That depends on no clock, so all who read the descriptor agree.
-    pub(crate) fn check_descriptor(
-        &self,
-        descriptor: &Descriptor,
-    ) -> Result<(), RelayCertificateError> {
+    pub fn check_descriptor(&self, descriptor: &Descriptor) -> Result<(), RelayCertificateError> {
         let profile = &descriptor.profile;
         // A spell as a cache would cost the relay its age.
         if profile.standing == Standing::Retired || profile.role != Role::Relay {

@@ -96,6 +96,7 @@ impl AuthoritiesTime {
 #[derive(Clone, Debug)]
 pub struct Times {
     needed: usize,
+    majority: usize,
     told: BTreeMap<Seat, ToldTime>,
 }
 
@@ -104,6 +105,7 @@ impl Times {
     pub fn new(committee: &Committee) -> Self {
         Self {
             needed: (2 * committee.liars() + 1).min(committee.quorum()),
+            majority: committee.holders().count() / 2 + 1,
             told: BTreeMap::new(),
         }
     }
@@ -114,25 +116,29 @@ impl Times {
     }
 
     /// The median, once the liars are under half of those that have answered: five of nine.
+    ///
+    /// As many must tell one lead. No other lead can then have five honest tellers, so while authorities take up
+    /// a voiding one by one, no later question gets the earlier lead.
     pub fn median(&self) -> Option<AuthoritiesTime> {
-        let middle = (self.told.len() >= self.needed).then_some(self.told.len() / 2)?;
-        let with_lead = |it: &ToldTime| it.time + Duration::from_secs(it.lead_s.into());
-        Some(AuthoritiesTime {
-            time: self.sorted(|it| it.time)[middle],
-            revision: revision::at(self.sorted(with_lead)[middle]),
-        })
+        let leads = || self.told.values().map(|it| it.lead_s);
+        let is_agreed =
+            |lead: &u32| leads().filter(|it| it == lead).count() >= self.needed.max(self.majority);
+        let lead = Duration::from_secs(leads().find(is_agreed)?.into());
+        let time = self.sorted()[self.told.len() / 2];
+        let revision = revision::at(time + lead);
+        Some(AuthoritiesTime { time, revision })
     }
 
     /// The same, if five of the answers are within `spread`, so that the others needn't be awaited. A wrong
     /// clock beside two liars can otherwise be the median of the first five.
     pub fn agreed(&self, spread: Duration) -> Option<AuthoritiesTime> {
-        let times = self.sorted(|it| it.time);
+        let times = self.sorted();
         let is_close = |run: &[Timestamp]| run[run.len() - 1].since(run[0]) <= spread;
         (times.windows(self.needed).any(is_close)).then(|| self.median())?
     }
 
-    fn sorted(&self, time: impl Fn(&ToldTime) -> Timestamp) -> Vec<Timestamp> {
-        let mut times = Vec::from_iter(self.told.values().map(time));
+    fn sorted(&self) -> Vec<Timestamp> {
+        let mut times = Vec::from_iter(self.told.values().map(|it| it.time));
         times.sort_unstable();
         times
     }

@@ -100,8 +100,16 @@ fn five_answers_make_a_time_and_four_do_not() {
 
 #[test]
 fn two_liars_move_neither_the_time_nor_the_lead() {
-    for lie in [(-9000, 0), (9000, 0), (0, 0), (0, 9000)] {
-        for honest in 3..=7 {
+    for lie in [
+        (-9000, 50),
+        (9000, 50),
+        (-9000, 0),
+        (9000, 0),
+        (0, 0),
+        (0, 9000),
+    ] {
+        // Three beside two others may be the first to have taken up a voiding.
+        for honest in if lie.1 == 50 { 3 } else { 5 }..=7 {
             let median = times(&[vec![lie; 2], vec![(0, 50); honest]].concat()).median();
             let (time, revision) = (NOW, NOW_S as u32 + 50);
             assert_eq!(median, Some(AuthoritiesTime { time, revision }));
@@ -121,4 +129,17 @@ fn a_revision_comes_at_the_start_of_its_second() {
     let now = times(&[(0, 0); 5]).median().unwrap();
     let wait_ms = |ahead| now.until(now.revision + ahead).as_millis();
     assert_eq!([0, 1, 2].map(wait_ms), [0, 750, 1750]);
+}
+
+#[test]
+fn only_a_lead_that_five_tell_is_taken() {
+    for (higher, lower, expected) in [
+        (3, 2, None),
+        (4, 4, None),
+        (5, 4, Some(50)),
+        (4, 5, Some(0)),
+    ] {
+        let median = times(&[vec![(0, 50); higher], vec![(0, 0); lower]].concat()).median();
+        assert_eq!(median.map(|it| it.revision - NOW_S as u32), expected);
+    }
 }

@@ -1,6 +1,6 @@
 //! `lanternway authority` and `lanternway cache`.
 
-mod check;
+pub mod check;
 
 use std::path::PathBuf;
 

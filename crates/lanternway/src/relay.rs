@@ -47,7 +47,7 @@ pub struct Options {
     /// Run all the relays in this file, which takes the place of the other options
     #[arg(long, value_name = "FILE", conflicts_with_all = OF_ONE_RELAY)]
     config: Option<PathBuf>,
-    /// Only check that file, and show what it says of each relay
+    /// Only check that its relays could start, as this user, and show what it says of each. It changes nothing
     #[arg(long, requires = "config", conflicts_with_all = OF_ONE_RELAY)]
     check: bool,
     /// The network file
@@ -117,10 +117,9 @@ pub async fn run(options: Options, output: &Output) -> anyhow::Result<()> {
     // A flood of connections must leave it files for its key proofs.
     lanternway_server::raise_open_files_limit();
     if let Some(file) = &options.config {
-        let config = HostConfig::load(file)?;
         return match options.check {
-            true => host::check(&config, output),
-            false => host::run(config, output).await,
+            true => host::check(file, output).await,
+            false => host::run(HostConfig::load(file)?, output).await,
         };
     }
     let margin = Margin::default();

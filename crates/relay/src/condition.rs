@@ -19,6 +19,8 @@ pub(crate) struct Notes {
     pub identity: Option<PublicKey>,
     /// Why the agent isn't running.
     pub stopped: Option<String>,
+    /// Why it doesn't go by its section, though it runs.
+    pub section: Option<String>,
     /// What is wrong with its signing key or family certificate, though it runs.
     pub keys: Option<String>,
     last_sign_of_life: Option<Instant>,
@@ -71,6 +73,9 @@ impl Condition {
                 notes.failure = Some(format!("{error}; trying again at {retry_at}"));
                 notes.failed_uploads += 1;
             }
+            Event::CannotSign(cause) => {
+                notes.failure = Some(format!("nothing can be uploaded: {cause}"));
+            }
             Event::Listed(_, flags, _) if flags.contains(Flags::RUNNING | Flags::VALID) => {
                 notes.trouble = None
             }
@@ -79,7 +84,12 @@ impl Condition {
                 notes.trouble = Some("another copy of its key is listed instead".into());
             }
             Event::Withdrawn(_) => {
-                notes.trouble = Some("it was taken out of use with --leave".into());
+                let trouble = "it was taken out of use with --leave";
+                (notes.failure, notes.trouble) = (None, Some(trouble.into()));
+            }
+            Event::MaybeWithdrawn(_) => {
+                let trouble = "it was dropped while its agent saw no lists, perhaps after --leave; start it again to bring it back";
+                (notes.failure, notes.trouble) = (None, Some(trouble.into()));
             }
             _ => {}
         }
@@ -109,7 +119,10 @@ impl Condition {
             listed_from: notes.listed_from,
             receipts: notes.receipts,
             failed_uploads: notes.failed_uploads,
-            problems: listing.into_iter().chain(notes.keys.clone()).collect(),
+            problems: [listing, notes.section.clone(), notes.keys.clone()]
+                .into_iter()
+                .flatten()
+                .collect(),
         }
     }
 }

@@ -8,52 +8,89 @@ use std::sync::Arc;
 use lanternway_announce::Identity;
 use lanternway_files::config::FileError;
 use lanternway_format::{
-    Network, PublicKey, RelayCertificate, RelayCertificateError, Span, Timestamp,
+    AuthoritiesTime, Network, PublicKey, RelayCertificate, RelayCertificateError, Span, Timestamp,
 };
 
-use crate::folder::{FAMILY_CERTIFICATE, IDENTITY_KEY, SIGNING_KEY};
+use crate::folder::{FAMILY_CERTIFICATE, IDENTITY_KEY, SIGNING_KEY, SPARE_KEY, is_there};
 use crate::keys;
-use crate::offline::{FamilyCertificate, SigningKey};
+use crate::offline::SigningKey;
 
 #[derive(Clone)]
 pub(crate) struct Credentials {
     pub key: Arc<dyn Identity>,
     /// Where `key` came from.
     pub key_file: PathBuf,
-    pub family: Option<FamilyCertificate>,
     /// That of the folder's signing key, even if the identity key signs, or the thief of an earlier one could go on.
     pub first_revision: u32,
-    renew_from: Option<Timestamp>,
+    /// Whether it has been found good by the authorities' time.
+    pub is_proven: bool,
+    /// The same as `key`, if that is a signing key.
+    signing: Option<Arc<SigningKey>>,
 }
 
 impl Credentials {
+    pub fn of_identity(key: Arc<dyn Identity>, file: &Path) -> Self {
+        Self {
+            key,
+            key_file: file.into(),
+            first_revision: 0,
+            is_proven: false,
+            signing: None,
+        }
+    }
+
+    fn of_signing_key(key: SigningKey, file: &Path) -> Self {
+        let key = Arc::new(key);
+        Self {
+            first_revision: key.first_revision(),
+            signing: Some(key.clone()),
+            ..Self::of_identity(key, file)
+        }
+    }
+
     pub fn expires(&self) -> Option<Timestamp> {
         Some(self.key.certificate()?.expires)
     }
 
     /// Whether the two, of one identity, would sign the same descriptor.
     pub fn is_like(&self, other: &Self) -> bool {
-        let signs = |it: &Self| (it.key.certificate(), it.family, it.first_revision);
+        let signs = |it: &Self| (it.key.certificate(), it.first_revision);
         signs(self) == signs(other)
     }
 
-    /// Checks that the key can sign a revision above the `used` one now.
-    pub fn check(&self, now: Timestamp, used: u32) -> Result<(), FileError> {
-        let verdict = match self.key.certificate() {
-            Some(it) if used >= it.last_revision => Err(RelayCertificateError::Superseded),
-            Some(it) => it.check_time(now),
-            None => Ok(()),
-        };
-        verdict.map_err(|cause| FileError::new(&self.key_file, cause))
+    /// Whether authorities take its answers to probes. Until they have told the time, every key is presumed good.
+    pub fn is_live(&self, now: Option<AuthoritiesTime>) -> bool {
+        (self.key.certificate().zip(now)).is_none_or(|(it, now)| it.check_time(now.time).is_ok())
     }
 
-    /// What to tell the operator, once it is time to renew the signing key.
-    pub fn reminder(&self, now: Timestamp) -> Option<String> {
-        let expires = self.expires()?;
-        (self.renew_from?..expires).contains(&now).then(|| {
+    /// Checks that a command could upload with it now, above the `used` revision.
+    pub fn check(&self, now: Option<AuthoritiesTime>, used: u32) -> Result<(), FileError> {
+        let Some(certificate) = self.key.certificate() else {
+            return Ok(());
+        };
+        let next = now.map_or(0, |it| it.revision).max(used.saturating_add(1));
+        let room = (next <= certificate.last_revision).then_some(());
+        (now.map_or(Ok(()), |it| certificate.check_time(it.time)))
+            .and(room.ok_or(RelayCertificateError::Superseded))
+            .map_err(|cause| FileError::new(&self.key_file, cause))
+    }
+
+    /// What to tell the operator, once the signing key nears its expiry or its last revision.
+    pub fn reminder(&self, now: AuthoritiesTime) -> Option<String> {
+        let (signing, certificate) = (self.signing.as_ref()?, self.key.certificate()?);
+        let used_up = now.time + now.until(certificate.last_revision);
+        let (end, event, remark) = match used_up < certificate.expires {
+            true => (
+                used_up,
+                "runs out of revisions",
+                " and the current network file",
+            ),
+            false => (certificate.expires, "expires", ""),
+        };
+        (now.time < end && end.since(now.time) <= signing.notice()).then(|| {
             format!(
-                "the signing key expires in {}, at {expires}; make a new one with `lanternway relay-keys renew`",
-                Span::between(now, expires)
+                "the signing key {event} in {}, at {end}; make a new one with `lanternway relay-keys renew`{remark}",
+                Span::between(now.time, end)
             )
         })
     }
@@ -64,6 +101,7 @@ pub(crate) struct KeyFiles {
     pub identity: PathBuf,
     pub signing: PathBuf,
     pub family: PathBuf,
+    spare: PathBuf,
 }
 
 impl KeyFiles {
@@ -72,6 +110,7 @@ impl KeyFiles {
             identity: identity_key.map_or(dir.join(IDENTITY_KEY), Path::to_owned),
             signing: dir.join(SIGNING_KEY),
             family: dir.join(FAMILY_CERTIFICATE),
+            spare: dir.join(SPARE_KEY),
         }
     }
 
@@ -106,25 +145,33 @@ impl KeyFiles {
                 owner,
             )?;
         }
-        let first_revision = signing.as_ref().map_or(0, |it| it.first_revision);
+        let first_revision = signing.as_ref().map_or(0, |it| it.first_revision());
         let is_taken = merge_version >= Some(RelayCertificate::MERGE_VERSION);
-        let (renew_from, key, key_file) = match signing.filter(|_| is_taken || master.is_err()) {
-            Some(it) => (
-                Some(it.renew_from),
-                Arc::new(it) as Arc<dyn Identity>,
-                &self.signing,
-            ),
-            None => (None, master?, &self.identity),
-        };
-        let family = is_there(&self.family)
-            .then(|| FamilyCertificate::read(&self.family, network, key.public()));
-        Ok(Credentials {
-            family: family.transpose()?,
-            key,
-            key_file: key_file.clone(),
-            first_revision,
-            renew_from,
+        Ok(match signing.filter(|_| is_taken || master.is_err()) {
+            Some(it) => Credentials::of_signing_key(it, &self.signing),
+            None => Credentials {
+                first_revision,
+                ..Credentials::of_identity(master?, &self.identity)
+            },
         })
+    }
+
+    /// What may stand in for a signing key that is at fault, as one is that was made by a wrong clock.
+    pub fn spares(&self, network: &Network) -> impl Iterator<Item = Credentials> + use<> {
+        let kept = SigningKey::read(&self.spare, network);
+        let kept = kept.map(|it| Credentials::of_signing_key(it, &self.spare));
+        let master = keys::read_identity(&self.identity);
+        let master = master.map(|it| Credentials::of_identity(it, &self.identity));
+        kept.into_iter().chain(master)
+    }
+
+    /// Makes these the spare, since a renewal may overwrite their file.
+    pub fn keep(&self, credentials: &Credentials) -> Result<(), FileError> {
+        match &credentials.signing {
+            Some(key) => key.write(&self.spare),
+            None if self.has_signing_key() || !is_there(&self.spare) => Ok(()),
+            None => std::fs::remove_file(&self.spare).map_err(|it| FileError::new(&self.spare, it)),
+        }
     }
 
     fn check_owner(
@@ -150,11 +197,6 @@ impl KeyFiles {
             format!("it is for relay {}, {rest}", named.id()),
         ))
     }
-}
-
-/// A link that leads nowhere is a file that can't be read, and not one that was never given.
-fn is_there(path: &Path) -> bool {
-    path.symlink_metadata().is_ok()
 }
 
 #[cfg(test)]
@@ -183,6 +225,24 @@ mod tests {
         assert_eq!(read(Some(6)).first_revision, read(Some(7)).first_revision);
         std::fs::remove_file(&files.identity).unwrap();
         assert!(is_certified(Some(6)));
+    }
+
+    #[test]
+    fn the_reminder_goes_by_the_expiry_or_the_last_revision_whichever_is_first() {
+        let (dir, day) = (tempfile::tempdir().unwrap(), Duration::from_secs(86_400));
+        let (made, mut master) = (system_time(), Master::create(dir.path()).unwrap());
+        let network = TestNetwork::with(made, day, |_| {}).network;
+        (master.renew(&network, made, 90 * day, false, dir.path())).unwrap();
+        let files = KeyFiles::new(dir.path(), None);
+        let key = files.read(&network, None, Some(7)).unwrap();
+        let reminder = |age: u32, lead: u32| {
+            let time = made + age * day;
+            let revision = lanternway_format::revision::at(time + lead * day);
+            key.reminder(AuthoritiesTime { time, revision })
+        };
+        assert_eq!((reminder(59, 0), reminder(3, 366)), (None, None));
+        assert!(reminder(61, 0).unwrap().contains("expires in"));
+        assert!(reminder(5, 366).unwrap().contains("runs out of revisions"));
     }
 
     #[test]

@@ -22,7 +22,7 @@ use crate::proofs::{Prover, Trees, warn_of_unsaved};
 /// Far more than making and saving a proof takes.
 const SLOW_PROOF: std::time::Duration = std::time::Duration::from_secs(10);
 
-const SET_IT_RIGHT: &str = "set it right, since authorities refuse a date that is two hours off";
+const SET_IT_RIGHT: &str = "set it right, though the agent goes by the authorities' time";
 
 pub(crate) struct Documents {
     client: Client,

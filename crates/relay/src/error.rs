@@ -27,6 +27,16 @@ pub enum RelayError {
         "{0} is missing, and this relay is in family {1}; to put it in a new family, first run it once without --family-key"
     )]
     NoFamilyKey(PathBuf, Fingerprint),
+    #[error(
+        "{0} is missing, and this relay is in family {1}; renew with --family-key, or to leave that family, delete the folder's `descriptor` and start the relay anew"
+    )]
+    NoFamilyCertificate(PathBuf, Fingerprint),
+    #[error(
+        "{} is missing, and the relay in {} has a family, so no new one is made; bring this relay a family certificate, or put that key back",
+        key.display(),
+        member.display()
+    )]
+    FamilyElsewhere { key: PathBuf, member: PathBuf },
     #[error("the relay in {} has {what} too; each needs its own", other.display())]
     Taken { what: String, other: PathBuf },
     #[error("there is no authority {name}; they are {known}")]
@@ -37,6 +47,8 @@ pub enum RelayError {
         "the relay may stay in use if it has been started since the newest list, which has it as leaving, because a further farewell is refused; then give its present --address, or try again after the next list: {0}"
     )]
     HasLeft(String),
+    #[error("a later command has taken the relay out of use")]
+    Withdrawn,
     #[error("{cause}; try again at {retry_at}")]
     Postponed { cause: String, retry_at: Timestamp },
     #[error("gave up after {}: {cause}", Span::from(*limit))]

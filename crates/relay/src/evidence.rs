@@ -45,7 +45,7 @@ fn new_receipt_for(dir: &Path, descriptor: &SignedDescriptor) -> Option<Receipt>
     receipt.covers(descriptor.digest()).then_some(receipt)
 }
 
-fn read_descriptor(dir: &Path) -> Result<SignedDescriptor, FileError> {
+pub(crate) fn read_descriptor(dir: &Path) -> Result<SignedDescriptor, FileError> {
     let path = dir.join(DESCRIPTOR);
     let bytes = config::read_bytes(&path, MAX_DESCRIPTOR_BYTES as u64)?;
     SignedDescriptor::parse(bytes.into()).map_err(|error| FileError::new(&path, error))

@@ -13,13 +13,16 @@ use crate::evidence;
 
 pub(crate) const IDENTITY_KEY: &str = "identity.key";
 pub(crate) const SIGNING_KEY: &str = "signing.key";
+/// A copy of the last signing key that counted.
+pub(crate) const SPARE_KEY: &str = "signing.key.spare";
 pub(crate) const FAMILY_CERTIFICATE: &str = "family.cert";
 /// Holds the id of a key, and the highest revision of it that was ever sent.
 const REVISION: &str = "revision";
 
 pub(crate) struct Folder {
     dir: PathBuf,
-    _lock: FolderLock,
+    /// Nothing is written without it.
+    lock: Option<FolderLock>,
 }
 
 impl Folder {
@@ -30,8 +33,19 @@ impl Folder {
         Draft::remove_all(dir);
         Ok(Self {
             dir: dir.into(),
-            _lock: lock,
+            lock: Some(lock),
         })
+    }
+
+    /// For reading, beside a process that may hold it.
+    pub fn look_at(dir: &Path) -> Result<Self, FileError> {
+        lanternway_files::check_not_an_authoritys(dir)?;
+        let (dir, lock) = (dir.into(), None);
+        Ok(Self { dir, lock })
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.lock.is_some()
     }
 
     pub fn dir(&self) -> &Path {
@@ -55,8 +69,11 @@ impl Folder {
         self.dir.join("onion.key")
     }
 
-    /// The public half of [`onion_file`](Self::onion_file).
+    /// The public half of [`onion_file`](Self::onion_file). A look at the folder doesn't miss one that a start would make.
     pub fn onion_key(&self) -> Result<PublicKey, FileError> {
+        if !self.is_held() && !is_there(&self.onion_file()) {
+            return Ok(PublicKey::default());
+        }
         let secret = config::read_key(&self.onion_file())?.expose_seed();
         Ok(PublicKey(MontgomeryPoint::mul_base_clamped(secret).0))
     }
@@ -74,6 +91,7 @@ impl Folder {
                 let is_own = signed.profile().identity == key && signed.verify(network).is_ok();
                 Ok(is_own.then(|| signed.descriptor().clone()))
             }
+            Err(_) if !self.is_held() => Ok(None),
             Err(error) => {
                 let aside = checked::set_aside(&path)?;
                 tracing::warn!("{error}; it was set aside as {}", aside.display());
@@ -111,6 +129,11 @@ impl Folder {
             }
         }
     }
+}
+
+/// A link that leads nowhere is a file that can't be read, and not one that was never given.
+pub(crate) fn is_there(path: &Path) -> bool {
+    path.symlink_metadata().is_ok()
 }
 
 fn read_revision(path: &Path, key: PublicKey) -> Option<u32> {

@@ -1,6 +1,7 @@
 //! One agent for all the relays of a host. It follows the list once, and keeps its relays in step with one file.
 
 mod board;
+mod check;
 mod config;
 mod worker;
 
@@ -13,14 +14,18 @@ use lanternway_files::config::{FileError, MAX_TOML_BYTES, read_text};
 use lanternway_files::create_private_dir;
 use lanternway_format::{Network, Word};
 use tokio::sync::mpsc;
+use tokio::task::yield_now;
 use tracing::{error, info};
 
-use self::board::Row;
 pub use self::board::{Board, HostStatus};
+pub use self::check::Findings;
 pub use self::config::HostConfig;
 use self::worker::{Alive, Job, Worker};
+use crate::claims::Claims;
+use crate::condition::Condition;
 use crate::documents::Documents;
-use crate::ports::Ports;
+use crate::family::Neighbours;
+use crate::relay::Berth;
 use crate::shared::Shared;
 use crate::{Margin, RelayError};
 
@@ -31,6 +36,8 @@ pub struct Host {
     config: HostConfig,
     network: Arc<Network>,
     shared: Arc<Shared>,
+    claims: Claims,
+    neighbours: Neighbours,
     board: Arc<Board>,
     workers: BTreeMap<Word, Worker>,
 }
@@ -44,7 +51,9 @@ impl Host {
         let documents = Arc::new(Documents::open(network.clone(), Some(config.documents()))?);
         Ok(Self {
             board: Arc::new(Board::new(documents.clone())),
-            shared: Arc::new(Shared::new(documents, Ports::new())),
+            shared: Arc::new(Shared::new(documents)),
+            claims: Claims::default(),
+            neighbours: Neighbours::default(),
             config,
             network,
             workers: BTreeMap::new(),
@@ -72,8 +81,11 @@ impl Host {
 
     async fn follow_file(&mut self, alive: Alive) -> Infallible {
         let (mut last_read, mut taken) = (None, None);
+        self.neighbours
+            .folders
+            .send_replace(self.config.family_keys());
         loop {
-            self.match_config(&alive);
+            self.match_config(&alive).await;
             tokio::time::sleep(POLL_INTERVAL).await;
             let path = self.config.file.clone();
             let read = move || read_text(&path, MAX_TOML_BYTES).map_err(|error| error.cause);
@@ -103,47 +115,63 @@ impl Host {
             let cause = "a change to `network`, `data_dir` or `status` needs a restart";
             return Err(FileError::new(&old.file, cause));
         }
+        self.neighbours.folders.send_replace(new.family_keys());
         self.config = new;
         Ok(())
     }
 
-    /// Starts and stops agents until they are the file's. One whose section has gone wrong runs on as it was.
-    fn match_config(&mut self, alive: &Alive) {
-        let (wanted, rows) = (&self.config.relays, &mut self.board.lock().rows);
-        for (name, _) in rows.extract_if(.., |name, _| !wanted.contains_key(name)) {
+    /// Starts, changes and stops agents until they are the file's. One whose section has gone wrong runs on as it was.
+    ///
+    /// This task also answers probes, so it gives way after each relay.
+    async fn match_config(&mut self, alive: &Alive) {
+        let wanted = &self.config.relays;
+        for (name, _) in (self.board.lock().rows).extract_if(.., |it, _| !wanted.contains_key(it)) {
             info!("relay {name} is no longer in the file, so its agent stops");
             self.workers.remove(&name);
         }
-        for (name, config) in wanted {
-            let row: &mut Row = rows.entry(name.clone()).or_default();
-            let is_current =
-                |it: &Worker| config.as_ref().ok() == Some(&it.config) && !it.has_ended();
-            let fault = match config {
-                Ok(_) if self.workers.get(name).is_some_and(is_current) => None,
-                Ok(config) => {
-                    if self.workers.remove(name).is_some() {
-                        info!("the agent of relay {name} starts anew");
-                    }
-                    row.condition = Default::default();
-                    let job = Job {
-                        config: config.clone(),
-                        network: self.network.clone(),
-                        shared: self.shared.clone(),
-                        condition: row.condition.clone(),
-                        margin: Margin::default(),
-                        _alive: alive.clone(),
-                    };
-                    let started =
-                        Worker::start(name, job).map(|it| self.workers.insert(name.clone(), it));
-                    (started.err())
-                        .map(|cause| format!("cannot start the agent of relay {name}: {cause}"))
-                }
-                Err(fault) => Some(fault.to_string()),
-            };
-            if let Some(fault) = fault.as_ref().filter(|_| fault != row.fault) {
-                error!("{fault}");
+        // Every newcomer has its place before the first can take an address.
+        let mut berths = BTreeMap::new();
+        for (name, dir) in &self.config.folders {
+            let config = wanted.get(name).and_then(|it| it.as_ref().ok());
+            if !self.workers.get(name).is_some_and(|it| it.can_take(config)) {
+                let berth = Berth {
+                    place: self.claims.place(dir),
+                    neighbours: self.neighbours.clone(),
+                };
+                berths.insert(name, (dir.clone(), Arc::new(berth)));
             }
-            (row.fault, row.has_agent) = (fault, self.workers.contains_key(name));
+        }
+        for (name, config) in wanted {
+            let (mut fault, mut condition) = (config.as_ref().err().map(|it| it.to_string()), None);
+            let config = config.as_ref().ok();
+            if let Some((dir, berth)) = berths.remove(name) {
+                if self.workers.remove(name).is_some_and(|it| it.has_agent()) {
+                    info!("the agent of relay {name} starts anew");
+                }
+                let job = Job {
+                    dir,
+                    network: self.network.clone(),
+                    shared: self.shared.clone(),
+                    berth,
+                    condition: condition.insert(Condition::default()).clone(),
+                    margin: Margin::default(),
+                    _alive: alive.clone(),
+                };
+                match Worker::start(name, job, config) {
+                    Ok(worker) => drop(self.workers.insert(name.clone(), worker)),
+                    Err(cause) => {
+                        fault = Some(format!("cannot start the agent of relay {name}: {cause}"));
+                    }
+                }
+            }
+            let worker = self.workers.get(name);
+            let has_changed = worker.zip(config).is_some_and(|(it, new)| it.take(new));
+            let is_new = condition.is_some();
+            let has_agent = worker.is_some_and(Worker::has_agent);
+            self.board.note(name, condition, has_agent, fault);
+            if is_new || has_changed {
+                yield_now().await;
+            }
         }
     }
 }

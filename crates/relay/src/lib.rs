@@ -5,12 +5,14 @@
 
 #![warn(missing_docs)]
 
+mod claims;
 mod condition;
 mod config;
 mod credentials;
 mod documents;
 mod error;
 mod evidence;
+mod family;
 mod farewell;
 mod folder;
 mod host;
@@ -28,7 +30,7 @@ pub use condition::Report;
 pub use config::RelayConfig;
 pub use error::RelayError;
 pub use evidence::{read_evidence, write as write_evidence};
-pub use host::{Board, Host, HostConfig, HostStatus};
+pub use host::{Board, Findings, Host, HostConfig, HostStatus};
 pub use lanternway_announce::Margin;
 pub use offline::Master;
 pub use proofs::KeyProofs;

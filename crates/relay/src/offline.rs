@@ -27,6 +27,8 @@ pub struct Master {
     dir: PathBuf,
     key: Arc<dyn Identity>,
     certified: Certified,
+    /// A copy of the last that was made, so that a renewal without the family key leaves no relay without one.
+    family: Option<FamilyCertificate>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -62,7 +64,9 @@ impl Master {
                 .map_err(|_| FileError::new(&file, damaged))?,
             false => Certified::default(),
         };
+        let family = Some(dir.join(FAMILY_CERTIFICATE)).filter(|it| it.exists());
         Ok(Self {
+            family: family.as_deref().map(config::read_toml).transpose()?,
             dir: dir.into(),
             key: keys::read_identity(&key_file)?,
             certified,
@@ -74,7 +78,7 @@ impl Master {
         self.key.public().id()
     }
 
-    /// Writes a new signing key to the folder `out`. If it `revokes`, the first upload by it or a later key shuts out all earlier ones.
+    /// Writes a new signing key to the folder `out`, and the relay's last family certificate. If it `revokes`, the first upload by it or a later key shuts out all earlier ones.
     pub fn renew(
         &mut self,
         network: &Network,
@@ -116,10 +120,15 @@ impl Master {
             signature: certificate.signature,
             secret: Digest(secret.expose_seed()),
         };
+        let is_own =
+            |it: &FamilyCertificate| (it.network, it.identity) == (file.network, file.identity);
+        if let Some(family) = self.family.filter(is_own) {
+            write(out, FAMILY_CERTIFICATE, &family)?;
+        }
         write(out, SIGNING_KEY, &file).map(|()| certificate)
     }
 
-    /// Writes the family's consent to this relay to the folder `out`.
+    /// Writes the family's consent to this relay to the folder `out`, and keeps it for later renewals.
     pub fn join(&self, network: &Network, family: &SecretKey, out: &Path) -> Result<(), FileError> {
         let identity = self.key.public();
         let file = FamilyCertificate {
@@ -129,14 +138,19 @@ impl Master {
             family: family.public(),
             signature: family.sign(&Descriptor::family_statement(network, identity)),
         };
+        write(&self.dir, FAMILY_CERTIFICATE, &file)?;
         write(out, FAMILY_CERTIFICATE, &file)
     }
 }
 
 fn write(dir: &Path, name: &str, content: &impl Serialize) -> Result<(), FileError> {
     create_private_dir(dir)?;
+    write_file(&dir.join(name), content)
+}
+
+fn write_file(path: &Path, content: &impl Serialize) -> Result<(), FileError> {
     let text = toml::to_string(content).expect("plain fields");
-    Draft::write_private(&dir.join(name), text.as_bytes())?
+    Draft::write_private(path, text.as_bytes())?
         .commit()
         .map(drop)
 }
@@ -159,13 +173,9 @@ struct SigningKeyFile {
 
 /// A key that signs in its identity's place.
 pub(crate) struct SigningKey {
-    identity: PublicKey,
+    file: SigningKeyFile,
     secret: SecretKey,
     certificate: RelayCertificate,
-    /// When the last third of its life begins.
-    pub renew_from: Timestamp,
-    /// Above all that revoked keys may sign, or 0 if there are none.
-    pub first_revision: u32,
 }
 
 impl SigningKey {
@@ -188,18 +198,30 @@ impl SigningKey {
         let is_signed = (file.identity).verify(&certificate.statement(network), &file.signature);
         check_origin(path, network, file.network, is_signed)?;
         Ok(Self {
-            identity: file.identity,
+            file,
             secret,
             certificate,
-            first_revision: file.first_revision,
-            renew_from: file.expires - file.expires.since(file.issued) / 3,
         })
+    }
+
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        write_file(path, &self.file)
+    }
+
+    /// Above all that revoked keys may sign, or 0 if there are none.
+    pub fn first_revision(&self) -> u32 {
+        self.file.first_revision
+    }
+
+    /// How long before its end the operator is reminded.
+    pub fn notice(&self) -> Duration {
+        self.file.expires.since(self.file.issued) / 3
     }
 }
 
 impl Identity for SigningKey {
     fn public(&self) -> PublicKey {
-        self.identity
+        self.file.identity
     }
 
     fn sign(&self, statement: &Statement) -> Signature {

@@ -55,7 +55,9 @@ impl Ports {
     #[must_use]
     pub fn answer(&self, identity: PublicKey, responder: Responder) -> Arc<Responder> {
         let (responder, responders) = (Arc::new(responder), &mut self.table().responders);
-        responders.retain(|_, it| it.strong_count() > 0);
+        if responders.len() == responders.capacity() {
+            responders.retain(|_, it| it.strong_count() > 0);
+        }
         responders.insert(identity, Arc::downgrade(&responder));
         responder
     }

@@ -1,10 +1,10 @@
 //! The agent: a probe server, a client and an uploader, run together.
 
 mod renewal;
+mod serving;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -12,33 +12,36 @@ use std::time::Duration;
 
 use lanternway_announce::{
     Acknowledgement, Addresses, Agent, Description, Event, Identity, Margin, coming_document,
-    describe, published_document,
+    published_document,
 };
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
-    Capabilities, Descriptor, Document, Extras, Fingerprint, Network, Period, PublicKey,
-    RelayCertificateError, Role, Standing, Timestamp, Trust, Word,
+    Capabilities, Descriptor, Document, Fingerprint, Network, Period, PublicKey,
+    RelayCertificateError, SecretKey, Standing, Timestamp, Trust, Word,
 };
 use lanternway_net::{Endpoint, system_time};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
-use tracing::{info, warn};
+use tracing::warn;
 
+pub(crate) use self::serving::retries;
+use crate::claims::Place;
 use crate::condition::Condition;
 use crate::credentials::{Credentials, KeyFiles};
 use crate::documents::Documents;
+use crate::family::Neighbours;
 use crate::farewell::Known;
 use crate::folder::Folder;
-use crate::key_watch::follow_keys;
-use crate::ports::Ports;
-use crate::proofs::Prover;
 use crate::shared::Shared;
-use crate::{KeyProofs, RelayError, Settings, keys, read_evidence};
+use crate::{KeyProofs, RelayConfig, RelayError, Settings, evidence, read_evidence};
 
 /// Several times what a receipt usually takes.
 const UNTROUBLED_TIME: Duration = Duration::from_secs(5);
 /// A receipt isn't kept from its owner for longer by a slow disk.
 const STORING_TIME: Duration = Duration::from_secs(2);
+
+/// A command's owner is told to come back within a day, whatever an unsigned reply says.
+const MAX_ADVISED_WAIT_S: u64 = 86_400;
 
 /// One relay's folder and key.
 pub struct Relay {
@@ -51,12 +54,28 @@ pub struct Relay {
     may_create: bool,
     documents: OnceLock<Arc<Documents>>,
     host: Option<Arc<Shared>>,
+    berth: Option<Arc<Berth>>,
     condition: Condition,
     authority: Option<Word>,
     proofs: KeyProofs,
     capabilities: Capabilities,
     second_key: Option<PathBuf>,
     margin: Margin,
+}
+
+/// One relay's standing among the others of its host.
+pub(crate) struct Berth {
+    pub place: Place,
+    pub neighbours: Neighbours,
+}
+
+impl Berth {
+    /// Keeps what the folder's receipt has from the other relays.
+    pub fn reserve(&self, dir: &Path, config: Option<&RelayConfig>) {
+        let last = evidence::read_descriptor(dir).ok();
+        let nickname = config.map(|it| it.settings.nickname);
+        (self.place).reserve(last.as_ref().map(|it| it.profile()), nickname);
+    }
 }
 
 /// An upload that has its receipt.
@@ -83,7 +102,16 @@ impl Relay {
         identity_key: Option<&Path>,
         may_create: bool,
     ) -> Result<Self, RelayError> {
-        let (network, folder) = (network.into(), Folder::open(dir)?);
+        Self::in_folder(network.into(), Folder::open(dir)?, identity_key, may_create)
+    }
+
+    pub(crate) fn in_folder(
+        network: Arc<Network>,
+        folder: Folder,
+        identity_key: Option<&Path>,
+        may_create: bool,
+    ) -> Result<Self, RelayError> {
+        let (dir, mut unmade) = (folder.dir(), None);
         let (files, last) = (KeyFiles::new(dir, identity_key), read_evidence(dir).ok());
         if identity_key.is_none() && !files.identity.exists() && !files.has_signing_key() {
             if last
@@ -93,12 +121,21 @@ impl Relay {
                 let cause = "it is missing, and this relay's identity key is offline";
                 return Err(FileError::new(&files.signing, cause).into());
             }
-            if may_create {
+            if !folder.is_held() {
+                let key = Arc::new(SecretKey::generate());
+                unmade = Some(Credentials::of_identity(key, &files.identity));
+            } else if may_create {
                 config::read_or_create_key(&files.identity)?;
             }
         }
         let last = last.map(|(last, _)| last.profile().identity);
-        let opened = files.read(&network, last, None)?;
+        let opened = unmade.map_or_else(|| files.read(&network, last, None), Ok);
+        // A renewal that went wrong must not keep the relay from starting. The fault is reported once it runs.
+        let is_own = |it: &Credentials| it.expires().is_some() && Some(it.key.public()) == last;
+        let opened = opened.or_else(|error| {
+            let spare = files.spares(&network).find(is_own);
+            spare.filter(|_| error.path == files.signing).ok_or(error)
+        })?;
         let Credentials { key, key_file, .. } = &opened;
         // It goes on, since replacing the key is also how a relay takes a new identity.
         if let Some(last) = last.filter(|last| *last != key.public()) {
@@ -116,6 +153,7 @@ impl Relay {
             may_create,
             documents: OnceLock::new(),
             host: None,
+            berth: None,
             condition: Condition::default(),
             network,
             folder,
@@ -125,6 +163,11 @@ impl Relay {
             second_key: None,
             margin: Margin::default(),
         })
+    }
+
+    pub(crate) fn at(self, berth: Arc<Berth>) -> Self {
+        let berth = Some(berth);
+        Self { berth, ..self }
     }
 
     /// Makes it one of a host's relays. The host runs what they share, and reads `condition`.
@@ -172,6 +215,12 @@ impl Relay {
 
     /// Uploads to this authority first. One that the network file lacks may have come by a hand-over.
     pub async fn prefer(&mut self, name: Word) -> Result<(), RelayError> {
+        self.check_authority(&name).await?;
+        self.authority = Some(name);
+        Ok(())
+    }
+
+    async fn check_authority(&self, name: &Word) -> Result<(), RelayError> {
         let mut trust = Trust::new(self.network.clone());
         let names = |trust: &Trust| -> Vec<_> {
             let members = trust.committee().members().iter();
@@ -182,10 +231,9 @@ impl Relay {
             trust = self.documents()?.trust()();
         }
         if !names(&trust).contains(&name.to_string()) {
-            let known = names(&trust).join(", ");
+            let (name, known) = (name.clone(), names(&trust).join(", "));
             return Err(RelayError::NoSuchAuthority { name, known });
         }
-        self.authority = Some(name);
         Ok(())
     }
 
@@ -203,13 +251,23 @@ impl Relay {
             let _ = timeout(STORING_TIME, self.documents()?.stored()).await;
             outcome
         };
-        self.serve(settings, annex_is_wanted, work).await
+        self.serve(self.config(settings), true, annex_is_wanted, work)
+            .await
     }
 
     /// Keeps the relay listed, and tells `report` of each receipt.
     pub async fn stay_listed(
         &self,
         settings: &Settings,
+        report: impl Fn(Outcome),
+    ) -> Result<Infallible, RelayError> {
+        self.stay_listed_by(self.config(settings), report).await
+    }
+
+    /// The same, by a configuration that may change in all but its folder and identity key.
+    pub(crate) async fn stay_listed_by(
+        &self,
+        configs: watch::Receiver<RelayConfig>,
         report: impl Fn(Outcome),
     ) -> Result<Infallible, RelayError> {
         let handle = |event: Event<'_>| {
@@ -225,7 +283,7 @@ impl Relay {
             }
             ControlFlow::Continue(())
         };
-        self.serve(settings, async {}, |agent| {
+        self.serve(configs, false, async {}, |agent| {
             agent.run(|| self.newest(), handle)
         })
         .await
@@ -311,131 +369,24 @@ impl Relay {
         })
     }
 
-    /// Runs `work` beside all that keeps the description true and answers for it, and anew with each new signing key.
-    async fn serve<T, F>(
-        &self,
-        settings: &Settings,
-        annex_is_wanted: impl Future<Output = ()>,
-        work: impl Fn(Agent) -> F,
-    ) -> Result<T, RelayError>
-    where
-        F: Future<Output = Result<T, RelayError>>,
-    {
-        let noted = std::fs::read_to_string(self.folder.retired_file()).unwrap_or_default();
-        if noted.trim() == self.id().to_string() {
-            return Err(self.retired());
-        }
-        let cannot_listen = |cause| RelayError::Listen {
-            address: settings.listen.clone(),
-            cause,
+    fn config(&self, settings: &Settings) -> watch::Receiver<RelayConfig> {
+        let config = RelayConfig {
+            dir: self.folder.dir().into(),
+            identity_key: Some(self.files.identity.clone()),
+            second_key: self.second_key.clone(),
+            capabilities: self.capabilities.clone(),
+            authority: self.authority.clone(),
+            settings: settings.clone(),
         };
-        let ports = (self.host.as_ref()).map_or_else(Ports::new, |it| it.ports.clone());
-        let address = lanternway_net::accept::listen_address(&settings.listen).await;
-        let listener = address
-            .and_then(|it| ports.open(it))
-            .map_err(cannot_listen)?;
-        let listening = listener.local_addr().map_err(cannot_listen)?;
-        let endpoints = match &settings.addresses[..] {
-            [] if listening.ip().is_unspecified() => {
-                return Err(RelayError::Unspecified(listening));
-            }
-            [] => vec![listening.into()],
-            given => given.to_vec(),
-        };
-        let addresses = Addresses::resolve(self.network.clone(), endpoints).await?;
-        let mut descriptor = self.descriptor(settings, addresses.current(), listening)?;
-        let mut credentials = self.opened.clone();
-        self.put_under(&credentials, settings, &mut descriptor)?;
-        let description = Description::from(descriptor);
-        let shared = match &self.host {
-            Some(host) => host.clone(),
-            None => Arc::new(Shared::new(self.documents()?.clone(), ports)),
-        };
-        let claim = |what| shared.claim(what, self.folder.dir());
-        let _identity = claim(format!("the identity {}", self.id()))?;
-        let _address = claim(format!("the address {}", addresses.current()[0]))?;
-        let agents = async {
-            loop {
-                let agent = self.agent(credentials.key.clone(), description.clone())?;
-                let _answering = shared.ports.answer(self.identity, agent.responder());
-                self.condition.notes().stopped = None;
-                let (keys, log) = (|| self.read_keys(settings), agent.probe_log());
-                let period = self.network.schedule().length;
-                credentials = tokio::select! {
-                    never = follow_keys(keys, &description, &log, period) => match never {},
-                    renewed = self.await_renewal(&credentials) => renewed?,
-                    result = work(agent) => return result,
-                };
-                let mut descriptor = description.get();
-                self.put_under(&credentials, settings, &mut descriptor)?;
-                description.edit(|it| *it = descriptor);
-            }
-        };
-        let prover = Prover::open(self.id(), self.folder.proofs(), self.key_proofs());
-        let result = tokio::select! {
-            never = async { Box::pin(shared.run(annex_is_wanted)).await }, if self.host.is_none() => match never {},
-            never = shared.documents.keep_proved(prover) => match never {},
-            never = addresses.follow(&description) => match never {},
-            result = agents => result,
-        };
-        self.margin.wait().await;
-        result
-    }
-
-    fn descriptor(
-        &self,
-        settings: &Settings,
-        addresses: &[SocketAddr],
-        listening: SocketAddr,
-    ) -> Result<Descriptor, RelayError> {
-        let identity = self.identity;
-        let mut descriptor = describe(
-            Role::Relay,
-            identity,
-            settings.nickname,
-            addresses,
-            settings.bandwidth,
-        );
-        let profile = &mut descriptor.profile;
-        if settings.onion_key.is_none() {
-            config::read_or_create_key(&self.folder.onion_file())?;
-        }
-        (profile.onion_key, profile.extras) = self.read_keys(settings)?;
-        profile.policy = settings.exit_policy.clone();
-        profile.contact = settings.contact.clone();
-        profile.version = settings
-            .version
-            .as_ref()
-            .unwrap_or(&profile.version)
-            .clone();
-        profile.probe_port = settings
-            .probe_port
-            .map(|port| if port == 0 { listening.port() } else { port });
-        let has_port = |port: &u16| addresses.iter().any(|address| address.port() == *port);
-        match profile.probe_port {
-            Some(port) if has_port(&port) => return Err(RelayError::SamePort(port)),
-            None if !has_port(&listening.port()) => info!(
-                "probes go to the announced port, which must be forwarded to {listening}; if the relay itself has that port, add --probe-port"
-            ),
-            _ => {}
-        }
-        Ok(descriptor)
-    }
-
-    fn read_keys(&self, settings: &Settings) -> Result<(PublicKey, Extras), FileError> {
-        let onion_key = match &settings.onion_key {
-            Some(path) => keys::read_onion_key(path)?,
-            None => self.folder.onion_key()?,
-        };
-        let second = self.second_key.as_deref().map(keys::read_onion_key);
-        let extras = Extras::new(&self.capabilities, second.transpose()?);
-        Ok((onion_key, extras))
+        watch::channel(config).1
     }
 
     /// Notes the retirement in the folder, so that a supervisor's restarts bother no authority.
     fn retired(&self) -> RelayError {
         let (id, path) = (self.id(), self.folder.retired_file());
-        if let Err(error) = config::write_atomically(&path, format!("{id}\n").as_bytes()) {
+        if self.folder.is_held()
+            && let Err(error) = config::write_atomically(&path, format!("{id}\n").as_bytes())
+        {
             warn!("{error}");
         }
         RelayError::Retired { id, note: path }
@@ -464,7 +415,7 @@ impl Relay {
             let _ = note.send((error.to_string(), name.to_string()));
             trouble.notify_one();
         });
-        let mut cause = None;
+        let (mut cause, clock, trust) = (None, agent.clock(), self.documents()?.trust());
         let handle = |event: Event<'_>| match event {
             Event::Acknowledged(signed, acknowledgement) => {
                 ControlFlow::Break(Ok(Outcome::new(signed.descriptor(), acknowledgement)))
@@ -476,22 +427,42 @@ impl Relay {
             } => ControlFlow::Break(Err(RelayError::Refused(error.to_string()))),
             Event::Failed {
                 error, retry_at, ..
-            } if retry_at.since(system_time()) > limit + Duration::from_secs(2) => {
-                let cause = error.to_string();
-                ControlFlow::Break(Err(RelayError::Postponed { cause, retry_at }))
+            } => {
+                let told = error.wait(&trust()).unwrap_or_default().as_secs();
+                let retry_at = retry_at.max(Timestamp::from_secs(
+                    system_time().as_secs() + told.min(MAX_ADVISED_WAIT_S),
+                ));
+                let cause = cause.insert(error.to_string()).clone();
+                match retry_at.since(system_time()) > limit + Duration::from_secs(2) {
+                    true => ControlFlow::Break(Err(RelayError::Postponed { cause, retry_at })),
+                    false => ControlFlow::Continue(()),
+                }
             }
-            Event::Failed { error, .. } => {
-                cause = Some(error.to_string());
-                ControlFlow::Continue(())
+            Event::CannotSign(cause) => {
+                ControlFlow::Break(Err(FileError::new(&self.files.signing, cause).into()))
+            }
+            Event::Withdrawn(_) | Event::MaybeWithdrawn(_) => {
+                ControlFlow::Break(Err(RelayError::Withdrawn))
             }
             Event::Retired(_) => ControlFlow::Break(Err(self.retired())),
             _ => ControlFlow::Continue(()),
         };
         let outcome = agent.run_within(limit, || self.newest(), handle).await;
-        outcome.ok_or_else(|| RelayError::TimedOut {
-            limit,
-            cause: cause.unwrap_or_else(|| unfinished_try(failures.try_iter())),
+        outcome.ok_or_else(|| {
+            let mut cause = cause.unwrap_or_else(|| unfinished_try(failures.try_iter()));
+            if let Some(doubt) = self.doubt_of_key().filter(|_| clock.now().is_none()) {
+                cause += &format!("; {doubt}");
+            }
+            RelayError::TimedOut { limit, cause }
         })?
+    }
+
+    /// What this machine's clock finds wrong with the signing key. Only the authorities' time decides that.
+    fn doubt_of_key(&self) -> Option<String> {
+        let cause = (self.opened.key.certificate()?)
+            .check_time(system_time())
+            .err()?;
+        Some(format!("by this machine's clock, {cause}"))
     }
 
     /// Made at its first use, so that a fault in the settings is named before one in the folder.
@@ -521,6 +492,21 @@ fn unfinished_try(failures: impl Iterator<Item = (String, String)>) -> String {
         text += &format!("; {}: {cause}", names.join(", "));
     }
     text
+}
+
+impl RelayConfig {
+    /// [`Relay::open`], with all of this but the settings.
+    pub async fn open(&self, network: Network, may_create: bool) -> Result<Relay, RelayError> {
+        let relay = Relay::open(network, &self.dir, self.identity_key.as_deref(), may_create)?;
+        let mut relay = relay.capabilities(self.capabilities.clone());
+        if let Some(file) = &self.second_key {
+            relay = relay.second_key(file);
+        }
+        if let Some(name) = &self.authority {
+            relay.prefer(name.clone()).await?;
+        }
+        Ok(relay)
+    }
 }
 
 impl Outcome {

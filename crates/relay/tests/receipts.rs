@@ -33,8 +33,8 @@ struct World {
     family_key: Option<&'static str>,
     /// The revision that it tells the first run.
     first: u32,
-    /// That for this run. It is a minute less each time, so the agent counts on from its folder.
-    told: AtomicU32,
+    /// How many have ended. Each later one is told the revision of the one before, so the agent counts on from its folder.
+    runs: AtomicU32,
     /// How often it has been asked for a snapshot or an annex.
     long_downloads: AtomicU32,
 }
@@ -57,7 +57,7 @@ impl World {
             serves_clients: false,
             family_key: None,
             first,
-            told: first.into(),
+            runs: 0.into(),
             long_downloads: 0.into(),
             folder: tempfile::tempdir().unwrap(),
         }
@@ -78,7 +78,7 @@ impl World {
             outcome = self.upload(standing, LIMIT) => outcome,
             never = serve => never,
         };
-        self.told.fetch_sub(60, Relaxed);
+        self.runs.fetch_add(1, Relaxed);
         outcome.map(|it| Outcome {
             revision: it.revision + 1 - self.first,
             ..it
@@ -133,7 +133,8 @@ impl World {
             };
             testimony.sign(&self.net.network, &self.net.signers[request.seat], &nonce)
         });
-        reply = (request.time(&self.net, Some(self.told.load(Relaxed)))).or(reply);
+        let told = self.first + self.runs.load(Relaxed).saturating_sub(1);
+        reply = (request.time(&self.net, Some(told))).or(reply);
         for document in &self.published {
             if request.path == wire::document_path(document.period().0) {
                 reply = Some(document.text().to_vec());

@@ -1,34 +1,92 @@
 //! Which revision and date the agent signs, and when.
 //!
-//! Both are the authorities' time, so the later of two commands has the higher revision, whatever their machines'
-//! clocks and folders say. A revision that is ahead of that time would outrank later commands. So it is signed only
-//! to pass one that is known to exist, and never on a guess.
+//! An agent is one command of its operator, however long it runs. So its first revision is the authorities' time at its
+//! start, and it counts on from there. The later of two commands then has the higher revisions, whatever their machines'
+//! clocks and folders say, and nothing that a running agent uploads by itself outranks a later farewell.
+//!
+//! A revision that is ahead of the time would outrank later commands. So it is signed only to pass one that a list, the
+//! folder or the key shows, and never on the word of a refusal, which nobody signs.
 
 use std::time::Duration;
 
-use lanternway_format::admission::MAX_DATE_ERROR;
-use lanternway_format::{AuthoritiesTime, Descriptor, Document, SignedDescriptor, Timestamp};
+use lanternway_format::admission::{Bar, Departures, Edition, MAX_DATE_ERROR};
+use lanternway_format::{
+    AuthoritiesTime, Descriptor, Document, RelayCertificateError, SignedDescriptor, Standing,
+    Timestamp,
+};
 use lanternway_net::{SentFrom, system_time};
 use tokio::time::{Instant, sleep};
 
-use super::Agent;
+use super::{Agent, Failure};
+use crate::clock::whole_seconds;
 use crate::{NoReceipt, listing, succession, time};
 
 /// A descriptor is signed anew once it is this far from the time, well before authorities would refuse its date.
 const MAX_AGE: Duration = Duration::from_secs(MAX_DATE_ERROR.as_secs() / 8);
 
-/// What the authorities last told, and when that came.
-#[derive(Clone, Copy)]
-pub(super) struct Told(AuthoritiesTime, Instant);
+/// More revisions than commands sign in a row without a receipt.
+///
+/// Where a key's revisions are ahead of the time, the time can't order its commands. But none has signed further than
+/// this above the last receipt. So a command's first receipt shows how high earlier ones may have gone, and it then
+/// uploads once more, this much higher.
+const LEAP: u32 = 64;
+
+/// Where an agent stands in its key's order.
+pub(super) struct Order {
+    started: Instant,
+    /// When that was, by the authorities' last answer.
+    pub start: Option<AuthoritiesTime>,
+    /// Above each revision that its key is known to have signed.
+    least: u32,
+    /// The first that it signed.
+    first: Option<u32>,
+    /// Those that it has signed since its last receipt, and that receipt's.
+    pub own: Vec<u32>,
+    /// The last for which it got a receipt.
+    pub acknowledged: Option<u32>,
+    /// Whether it has a receipt that no earlier command can outrank.
+    is_settled: bool,
+    /// The revision that would get it one.
+    leap: Option<u32>,
+    /// Whether the last try, which came after a receipt, met a higher revision.
+    has_later_rival: bool,
+}
+
+impl Order {
+    pub fn new() -> Self {
+        Self {
+            started: Instant::now(),
+            start: None,
+            least: 0,
+            first: None,
+            own: Vec::new(),
+            acknowledged: None,
+            is_settled: false,
+            leap: None,
+            has_later_rival: false,
+        }
+    }
+}
 
 impl Agent {
     /// The descriptor to send now. A try repeats the last one, since a key has only so many revisions for each list.
-    pub(super) async fn descriptor_to_send(&mut self) -> Result<SignedDescriptor, NoReceipt> {
-        match (self.ask_time().await, self.signed.clone()) {
-            (Ok(now), Some(signed)) if is_current(&signed, now) => Ok(signed),
-            (Ok(now), _) => Ok(self.sign(now).await),
-            (Err(error), signed) => signed.ok_or(error),
+    pub(super) async fn descriptor_to_send(&mut self) -> Result<SignedDescriptor, Failure> {
+        let certificate = self.key.get().certificate();
+        let signed = (self.signed.clone())
+            .filter(|it| self.order.has_later_rival || it.certificate() == certificate.as_ref());
+        match (self.ask_time().await, signed) {
+            (Ok(now), Some(signed)) if self.is_current(&signed, now) => Ok(signed),
+            (Ok(now), _) => Ok(self.sign(now).await?),
+            (Err(error), signed) => Ok(signed.ok_or(error)?),
         }
+    }
+
+    /// Whether it is to sign nothing new for now. The rival may be a farewell that no list shows yet, and further
+    /// revisions could overtake that.
+    pub(super) fn note_rivals(&mut self, error: &NoReceipt) -> bool {
+        let is_vouched = error.conflicts().len() > self.trust.committee().liars();
+        self.order.has_later_rival = is_vouched && self.order.acknowledged.is_some();
+        self.order.has_later_rival
     }
 
     /// Takes up the description as it is now, to be signed at the next try.
@@ -38,29 +96,77 @@ impl Agent {
     }
 
     pub(super) fn want(&mut self, descriptor: Descriptor) {
-        (self.wanted, self.signed) = (descriptor, None);
+        (self.wanted, self.signed, self.order.leap) = (descriptor, None, None);
         if self.omits_extras {
             self.wanted.profile.extras = Default::default();
         }
     }
 
-    /// Signs above this revision from now on, which an honest authority has named.
+    /// Signs above what it may pass of these revisions from now on, and says whether that is worth another try.
     ///
-    /// Refusals aren't signed, so the path could name the last revision there is, and end the key. One that is far
-    /// ahead must be shown by a list.
-    pub(super) fn pass(&mut self, revision: u32, list: Option<Document>) -> bool {
-        let listed = list.and_then(|it| listing::revision(&it, &self.key.public()));
-        let known = self.told.map(|it| it.0.revision).max(listed).unwrap_or(0);
-        let is_credible = u64::from(revision) <= u64::from(known) + MAX_DATE_ERROR.as_secs();
-        if is_credible {
-            self.least_revision = self.least_revision.max(revision.saturating_add(1));
+    /// They come from refusals. So they count only as far as a command that ended before this one can have signed, and
+    /// not at all after a receipt, since a rival is then a later command. Anything else must be shown by `list`.
+    pub(super) fn pass(&mut self, claims: &[u32], list: Option<&Document>) -> bool {
+        let Some(signed) = &self.signed else {
+            return false;
+        };
+        let own = signed.profile().revision;
+        let shown = list.and_then(|it| self.shown_by(it, signed.descriptor()));
+        let highest = (shown.max(self.rank()).max(self.order.first)).unwrap_or(0);
+        let credible = (claims.iter().map(|it| own.max(*it)))
+            .filter(|it| *it <= highest.saturating_add(self.margin_s()))
+            .filter(|_| self.order.acknowledged.is_none());
+        let passed = credible.max().max(shown.filter(|it| *it >= own));
+        let above = passed.map_or(0, |it| it.saturating_add(1));
+        self.order.least = self.order.least.max(above);
+        passed.is_some()
+    }
+
+    /// The revision that a list says must be passed, unless that would undo a farewell.
+    fn shown_by(&self, list: &Document, own: &Descriptor) -> Option<u32> {
+        if self.stand_down_for(list).is_some() {
+            return None;
         }
-        is_credible
+        let (network, body) = (self.trust.network(), list.body());
+        match Departures::of(body).bar(network, body, Edition::of(network, own)) {
+            Some(Bar::Floor) => Some(self.clock.now()?.revision.saturating_sub(1)),
+            _ => listing::revision(list, &own.profile.identity),
+        }
+    }
+
+    /// Notes a receipt, and says whether that settles the order. If not, the next descriptor does.
+    pub(super) fn settle(&mut self, signed: &SignedDescriptor) -> bool {
+        let (own, margin_s) = (signed.profile(), self.margin_s());
+        let now = self.clock.now().map_or(u32::MAX, |it| it.revision);
+        let last = signed.certificate().map_or(u32::MAX, |it| it.last_revision);
+        let order = &mut self.order;
+        (order.acknowledged, order.own) = (Some(own.revision), vec![own.revision]);
+        order.least = order.least.max(own.revision.saturating_add(1));
+        let is_ahead = own.revision > now.saturating_add(margin_s + 1);
+        let needs_leap = is_ahead && own.standing != Standing::Retired;
+        order.is_settled |= !needs_leap || order.leap.take() == Some(own.revision);
+        order.leap = (own.revision.checked_add(LEAP)).filter(|it| !order.is_settled && *it <= last);
+        self.signed.take_if(|_| order.leap.is_some()).is_none()
     }
 
     /// The authorities' time, or ours until they have told it. Nothing is signed by this.
     pub(super) fn now(&self) -> Timestamp {
-        (self.told).map_or_else(system_time, |Told(told, at)| told.time + at.elapsed())
+        self.clock.now().map_or_else(system_time, |it| it.time)
+    }
+
+    /// By how many revisions two commands' times may be out of order.
+    pub(super) fn margin_s(&self) -> u32 {
+        whole_seconds(AuthoritiesTime::margin(self.trust.network().schedule()))
+    }
+
+    /// The revision that its command is due, until a receipt has given it a place.
+    fn rank(&self) -> Option<u32> {
+        let time = match self.wanted.profile.standing {
+            Standing::Active => self.order.start,
+            Standing::Leaving | Standing::Retired => self.clock.now(),
+        };
+        time.filter(|_| self.order.acknowledged.is_none())
+            .map(|it| it.revision)
     }
 
     /// Uploads come from the relay's own address, since only those get a turn at its range's budget.
@@ -70,15 +176,21 @@ impl Agent {
     }
 
     /// Asks once more if the answers lead to a committee that is new to us.
-    async fn ask_time(&mut self) -> Result<AuthoritiesTime, NoReceipt> {
+    pub(super) async fn ask_time(&mut self) -> Result<AuthoritiesTime, NoReceipt> {
+        // An answer is behind no honest clock as of the question.
+        let age = self.order.started.elapsed();
         let heard = match self.ask_committee().await {
             Err(error) if succession::learn(&*self.transport, &mut self.trust, &error).await => {
                 self.ask_committee().await
             }
             outcome => outcome,
         }?;
-        self.started.get_or_insert(heard.time.time);
-        (self.told, self.unreached) = (Some(Told(heard.time, Instant::now())), heard.unreached);
+        self.order.start = Some(AuthoritiesTime {
+            time: heard.time.time - age,
+            revision: heard.time.revision.saturating_sub(whole_seconds(age)),
+        });
+        self.clock.set(heard.time);
+        self.unreached = heard.unreached;
         Ok(heard.time)
     }
 
@@ -86,29 +198,41 @@ impl Agent {
         time::ask_noting(&self.own_transport(), &self.trust, &*self.note_failure).await
     }
 
-    async fn sign(&mut self, now: AuthoritiesTime) -> SignedDescriptor {
+    async fn sign(
+        &mut self,
+        now: AuthoritiesTime,
+    ) -> Result<SignedDescriptor, RelayCertificateError> {
         let margin = AuthoritiesTime::margin(self.trust.network().schedule());
-        let revision = now.revision.max(self.least_revision);
+        let least = self.order.least.max(self.wanted.profile.revision);
+        let revision = (self.order.leap.or(self.rank())).map_or(least, |it| it.max(least));
         // The revision to pass was signed a moment ago, or by faster clocks. If it is further ahead, the key counts on.
         let wait = Some(now.until(revision)).filter(|it| *it <= margin + Duration::from_secs(1));
-        sleep(wait.unwrap_or_default()).await;
-        let mut descriptor = self.wanted.clone();
+        let (key, mut descriptor) = (self.key.get(), self.wanted.clone());
         descriptor.profile.revision = revision;
         descriptor.published = now.time + wait.unwrap_or_default();
-        self.least_revision = revision.saturating_add(1);
-        if let Some(note) = self.note_revision.clone() {
-            self.scribe.write(move || note(revision)).await;
+        if let Some(certificate) = key.certificate() {
+            certificate.check_descriptor(&descriptor)?;
+        }
+        sleep(wait.unwrap_or_default()).await;
+        self.order.first.get_or_insert(revision);
+        self.order.own.push(revision);
+        // Nothing counts on from a leap that has no receipt, or it would go further than the next command's leap.
+        if self.order.leap != Some(revision) {
+            self.order.least = revision.saturating_add(1);
+            if let Some(note) = self.note_revision.clone() {
+                self.scribe.write(move || note(revision)).await;
+            }
         }
         self.margin.begin(margin);
-        let (network, key) = (self.trust.network(), &self.key);
+        let network = self.trust.network();
         let signed = descriptor.sign_under(network, key.certificate(), |it| key.sign(it));
-        self.signed.insert(signed).clone()
+        Ok(self.signed.insert(signed).clone())
     }
-}
 
-/// The authorities' clocks may have been corrected since, or periods voided.
-fn is_current(signed: &SignedDescriptor, now: AuthoritiesTime) -> bool {
-    let behind_s = now.revision.saturating_sub(signed.profile().revision);
-    u64::from(behind_s) <= MAX_AGE.as_secs()
-        && now.time.0.abs_diff(signed.descriptor().published.0) <= MAX_AGE.as_millis() as u64
+    /// The authorities' clocks may have been corrected since, or periods voided.
+    fn is_current(&self, signed: &SignedDescriptor, now: AuthoritiesTime) -> bool {
+        let behind_s = (self.rank().unwrap_or(0)).saturating_sub(signed.profile().revision);
+        u64::from(behind_s) <= MAX_AGE.as_secs()
+            && now.time.0.abs_diff(signed.descriptor().published.0) <= MAX_AGE.as_millis() as u64
+    }
 }

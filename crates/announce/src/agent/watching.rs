@@ -3,7 +3,6 @@
 //! It goes by the document that it is given, whatever its period. After a voiding that is an earlier one
 //! than before, so nothing here may wait for a period to be passed.
 
-use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use lanternway_format::{
@@ -13,7 +12,7 @@ use lanternway_net::system_time;
 use tokio::time::Instant;
 
 use super::Agent;
-use crate::listing::{self, Listing};
+use crate::listing::Listing;
 use crate::{Event, Unusable};
 
 /// For how many periods after a receipt a document may come that the receipt doesn't cover. The next
@@ -29,7 +28,7 @@ pub(super) struct Coverage {
 }
 
 impl Coverage {
-    fn includes(self, document: &Document) -> bool {
+    pub fn includes(self, document: &Document) -> bool {
         document.period() >= self.listed_from || Instant::now() >= self.all_count
     }
 }
@@ -84,10 +83,12 @@ impl Agent {
                 }
                 continue;
             };
-            if self.is_withdrawn(&document) {
-                match self.stand_down(Event::Withdrawn, newest, report).await? {}
-            }
+            self.heed(&document, newest, report).await?;
             self.go_by(&document);
+            // Its clock stands still while the machine sleeps.
+            if self.now() + self.trust.network().schedule().length < document.body().valid_after {
+                let _asked_again_at_the_next_list = self.ask_time().await;
+            }
             if self.has_wrong_extras() {
                 return ControlFlow::Continue(());
             }
@@ -157,35 +158,5 @@ impl Agent {
         let period = self.trust.network().schedule().length;
         let window = period / 2 + displaced.elapsed().min(period);
         !self.probes.is_passed_by(window, &self.trust)
-    }
-
-    /// Before its first receipt nothing is, since starting the agent is how a relay returns. Nor is it by a
-    /// document from before that receipt, whatever the revision, since that list may be void.
-    pub(super) fn is_withdrawn(&self, document: &Document) -> bool {
-        let identity = &self.wanted.profile.identity;
-        self.first_coverage.is_some_and(|it| it.includes(document))
-            && (self.acknowledged)
-                .is_some_and(|revision| listing::is_withdrawn(document, identity, revision))
-    }
-
-    /// Uploads nothing more, and says why in each period. It doesn't end, because a supervisor
-    /// would start it again, and that would undo what the operator asked for.
-    pub(super) async fn stand_down<T>(
-        &self,
-        why: fn(Period) -> Event<'static>,
-        newest: &impl Fn() -> Option<Document>,
-        report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
-    ) -> ControlFlow<T, Infallible> {
-        let mut told = None;
-        loop {
-            if let Some(document) = newest().filter(|document| told != Some(document.period())) {
-                told = Some(document.period());
-                let is_retired = listing::shows_retirement(&document, &self.key.public());
-                report(if is_retired { Event::Retired } else { why }(
-                    document.period(),
-                ))?;
-            }
-            tokio::time::sleep(self.look_interval()).await;
-        }
     }
 }

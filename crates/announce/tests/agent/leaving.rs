@@ -1,5 +1,9 @@
 //! Leaving and retiring.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use lanternway_format::admission::Left;
+
 use super::*;
 
 #[tokio::test(start_paused = true)]
@@ -76,21 +80,59 @@ async fn an_upload_that_was_postponed_does_not_undo_leaving() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn six_authorities_end_the_uploads_of_a_retired_key_and_five_do_not() {
-    const GONE: Answer = Answer::Status(410, "retired");
-    const BUSY: Answer = Answer::Status(503, "busy");
-    let five = Authorities::new(|seat, _| if seat < 5 { GONE } else { BUSY });
-    assert!(five.first_outcome().await.is_err());
-
-    let six = Authorities::new(|seat, _| if seat < 6 { GONE } else { BUSY });
-    let mut events = Vec::new();
-    let report = |event: Event<'_>| {
-        events.push(matches!(event, Event::Retired(_)));
-        ControlFlow::<()>::Continue(())
+async fn refusals_never_pass_for_a_retirement() {
+    static IS_FORGED: AtomicBool = AtomicBool::new(true);
+    let authorities = Authorities::new(|_, _| match IS_FORGED.load(Relaxed) {
+        true => Answer::Status(410, "retired"),
+        false => GOOD,
+    });
+    let report = |event: Event<'_>| match event {
+        Event::Failed { is_refusal, .. } => {
+            assert!(is_refusal && IS_FORGED.swap(false, Relaxed));
+            ControlFlow::Continue(())
+        }
+        Event::Acknowledged(..) => ControlFlow::Break(()),
+        other => panic!("{other:?}"),
     };
-    let run = six.agent().run(|| None, report);
-    let _ = tokio::time::timeout(Duration::from_secs(3600), run).await;
-    assert_eq!(events, [true]);
+    authorities.agent().run(|| None, report).await;
+}
+
+/// What follows its receipt, if the next list that it sees lacks it. That one comes so many periods and lists later,
+/// remembers drops after period `since`, and may remember its key's with this revision.
+async fn after_a_gap(periods: u64, lists: u64, since: u64, left: Option<u32>) -> String {
+    let authorities = Authorities::new(|_, _| GOOD);
+    let period = Period(LISTED_FROM.0 + periods);
+    let mut body = authorities.network.body(period, None, Vec::new());
+    let entries = Vec::from_iter(left.map(|it| (mock::entry().id(), mock::revision(it))));
+    body.add_left(
+        Period(since),
+        &Vec::from_iter(left.map(|_| Left { period, entries })),
+    );
+    body.height = body.height.after(lists);
+    let (later, newest) = (authorities.network.sign(body), Mutex::new(None));
+    let report = |event: Event<'_>| match event {
+        Event::Acknowledged(..) => {
+            *newest.lock().unwrap() = Some(later.clone());
+            ControlFlow::Continue(())
+        }
+        other => ControlFlow::Break(format!("{other:?}")),
+    };
+    let agent = authorities.agent();
+    agent.run(|| newest.lock().unwrap().clone(), report).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_returns_after_an_outage_only_if_it_cannot_have_left() {
+    for (lists, since, left, expected) in [
+        (40, 1, Some(1), "Missing"),
+        (40, 1, Some(2), "MaybeWithdrawn"),
+        (40, 1, None, "Missing"),
+        (40, 40, None, "MaybeWithdrawn"),
+        (5, 40, None, "Missing"),
+    ] {
+        let event = after_a_gap(40, lists, since, left).await;
+        assert_eq!(event, format!("{expected}(Period(45))"));
+    }
 }
 
 #[tokio::test(start_paused = true)]

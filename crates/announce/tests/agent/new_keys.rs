@@ -145,7 +145,7 @@ async fn an_onion_key_that_goes_alone_keeps_the_family_that_has_a_receipt() {
     assert_eq!(Vec::from_iter(noted.iter().map(|it| it.family)), [family]);
 }
 
-/// The revisions that are sent in vain during two documents of these periods.
+/// The revisions that are sent in vain during two documents of these periods: for each, the whole change and the key alone.
 async fn revisions_during(periods: [Period; 2]) -> Vec<u32> {
     let authorities = Authorities::new(|_, _| NO_ROOM);
     let (network, start) = (&authorities.network, tokio::time::Instant::now());
@@ -160,7 +160,7 @@ async fn revisions_during(periods: [Period; 2]) -> Vec<u32> {
 async fn an_onion_key_that_is_refused_alone_is_tried_once_for_each_document() {
     assert_eq!(
         revisions_during([LISTED_FROM, LISTED_FROM.next()]).await,
-        [3, 4, 5]
+        [3, 4, 5, 6]
     );
 }
 
@@ -168,7 +168,7 @@ async fn an_onion_key_that_is_refused_alone_is_tried_once_for_each_document() {
 async fn an_onion_key_that_was_refused_alone_in_a_void_period_is_tried_again_in_a_true_one() {
     assert_eq!(
         revisions_during([Period(1000), LISTED_FROM]).await,
-        [3, 4, 5]
+        [3, 4, 5, 6]
     );
 }
 

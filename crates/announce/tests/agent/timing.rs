@@ -3,8 +3,8 @@
 use lanternway_announce::{Margin, PATIENCE};
 use lanternway_format::admission::Left;
 use lanternway_format::{
-    AuthoritiesTime, Descriptor, Handover, KeyCertificate, Seat, Signer, Timestamp, ToldTime,
-    revision,
+    AuthoritiesTime, Descriptor, Handover, KeyCertificate, RelayCertificate, RelayCertificateError,
+    Seat, Signer, Timestamp, ToldTime, revision,
 };
 use tokio::time::{Instant, timeout};
 
@@ -14,6 +14,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(86_400);
 /// The skew and a second.
 const MARGIN: Duration = Duration::from_secs(3);
+const LEAP: i64 = 64;
 const BUSY: Answer = Answer::Status(503, "no quorum");
 
 /// Authorities whose clocks run in virtual time.
@@ -303,10 +304,16 @@ async fn a_network_file_from_before_five_hand_overs_leads_to_the_time() {
 
 #[tokio::test(start_paused = true)]
 async fn it_waits_for_a_revision_that_is_just_ahead_and_counts_on_from_one_that_is_far_ahead() {
-    for (ahead_s, waited_s) in [(-1, 0), (0, 1), (3, 4), (4, 0), (9_000_000, 0)] {
+    for (ahead_s, waited_s, leap) in [
+        (-1, 0, 0),
+        (0, 1, 0),
+        (3, 4, 0),
+        (4, 0, LEAP),
+        (9_000_000, 0, LEAP),
+    ] {
         let world = World::new();
         let agent = world.agent(world.revision(ahead_s));
-        assert_eq!(world.first_try(agent).await, Ok(ahead_s + 1));
+        assert_eq!(world.first_try(agent).await, Ok(ahead_s + 1 + leap));
         let (descriptor, came) = world.uploads.lock().unwrap()[0].clone();
         let due = world.start.0 + waited_s * SECOND;
         assert_eq!((descriptor.published, came), (due, due));
@@ -317,7 +324,8 @@ async fn it_waits_for_a_revision_that_is_just_ahead_and_counts_on_from_one_that_
 async fn two_conflicts_make_it_sign_a_later_second_and_nothing_ahead() {
     let mut world = World::new();
     world.script = |seat, seconds| match (seat, seconds) {
-        (0 | 1, _) => Answer::Conflict(1000),
+        (0, _) => Answer::Conflict(1000),
+        (1, ..=2) => Answer::Conflict(2),
         (_, ..=2) => BUSY,
         _ => GOOD,
     };
@@ -326,7 +334,7 @@ async fn two_conflicts_make_it_sign_a_later_second_and_nothing_ahead() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn three_conflicts_are_believed_for_two_hours_and_beyond_that_with_a_list() {
+async fn conflicts_are_believed_for_a_margin_and_beyond_that_with_a_list() {
     fn known<const SECONDS: u32>(_: u16, seconds: i64) -> Answer {
         match seconds <= SECONDS.into() {
             true => Answer::Conflict(SECONDS),
@@ -334,8 +342,17 @@ async fn three_conflicts_are_believed_for_two_hours_and_beyond_that_with_a_list(
         }
     }
     let mut world = World::new();
-    world.script = known::<7200>;
-    assert_eq!(world.outcome().await, Ok(7201));
+    world.script = known::<3>;
+    assert_eq!(world.outcome().await, Ok(4));
+    world.assert_nothing_was_ahead();
+    for script in [known::<4> as fn(_, _) -> _, known::<7200>] {
+        let world = World {
+            script,
+            ..World::new()
+        };
+        assert_eq!(world.in_the_end(None).await, None);
+        world.assert_nothing_was_ahead();
+    }
 
     let mut world = World::new();
     world.script = known::<9_000_000>;
@@ -350,7 +367,7 @@ async fn three_conflicts_are_believed_for_two_hours_and_beyond_that_with_a_list(
         world.published = Some(world.net.sign(body));
         assert_eq!(
             world.in_the_end(world.published.clone()).await,
-            Some(9_000_001)
+            Some(9_000_001 + LEAP)
         );
     }
 }
@@ -364,9 +381,10 @@ async fn an_upload_is_repeated_for_a_quarter_of_an_hour_and_then_signed_anew() {
         .run(|| None, |_| ControlFlow::<()>::Continue(()));
     timeout(20 * mock::PERIOD, run).await.unwrap_err();
     let uploads = world.uploads.lock().unwrap();
-    let mut signed = Vec::from_iter(uploads.iter().map(|(it, _)| world.seconds(it)));
+    let age = |it: &Descriptor| it.published.since(world.start.0).as_secs();
+    let mut signed = Vec::from_iter(uploads.iter().map(|(it, _)| (world.seconds(it), age(it))));
     signed.dedup();
-    assert!(matches!(signed[..], [0, 900..930]), "{signed:?}");
+    assert!(matches!(signed[..], [(0, 0), (1, 900..930)]), "{signed:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -410,4 +428,152 @@ async fn a_command_outranks_one_that_was_stopped_before_it_on_another_machine() 
     let kept = world.seconds(&world.uploads.lock().unwrap()[0].0);
     (world.ahead_s, world.script) = ([Some(0); 9], |_, _| GOOD);
     assert!(world.outcome().await.unwrap() > kept);
+}
+
+impl World {
+    /// The seconds of each revision that was uploaded.
+    fn signed(&self) -> Vec<i64> {
+        let uploads = self.uploads.lock().unwrap();
+        let mut signed = Vec::from_iter(uploads.iter().map(|(it, _)| self.seconds(it)));
+        signed.dedup();
+        signed
+    }
+
+    fn agent_for(&self, description: Description) -> Agent {
+        let world = self.clone();
+        mock::bare_agent(&self.net, description, move |seat, path, body| {
+            world.reply(seat, path, body)
+        })
+    }
+
+    /// A signing key of relay 0, whose last revision is so many seconds after the start.
+    fn signing_key(&self, last_s: i64, expires: Timestamp) -> Arc<Certified> {
+        let (key, last) = (testing::key("signing", 0).public(), self.revision(last_s));
+        let sign = |it: &_| testing::key("relay", 0).sign(it);
+        Certified(RelayCertificate::issue(
+            &self.net.network,
+            key,
+            last,
+            expires,
+            sign,
+        ))
+        .into()
+    }
+}
+
+struct Certified(RelayCertificate);
+
+impl lanternway_announce::Identity for Certified {
+    fn public(&self) -> PublicKey {
+        testing::key("relay", 0).public()
+    }
+
+    fn sign(&self, statement: &lanternway_format::Statement) -> lanternway_format::Signature {
+        testing::key("signing", 0).sign(statement)
+    }
+
+    fn certificate(&self) -> Option<RelayCertificate> {
+        Some(self.0)
+    }
+}
+
+/// A farewell was signed two seconds after the agent's start, and has a receipt that no list shows yet.
+#[tokio::test(start_paused = true)]
+async fn no_change_or_renewal_of_a_running_agent_outranks_a_later_farewell() {
+    let mut world = World::new();
+    world.script = |_, seconds| match seconds {
+        1..=2 => Answer::Conflict(2),
+        _ => GOOD,
+    };
+    let description = Description::from(testing::descriptor(0, system_time()));
+    let agent = world.agent_for(description.clone());
+    let key = agent.key();
+    let operate = async {
+        for _ in 0..10 {
+            tokio::time::sleep(10 * SECOND).await;
+            description.edit(|it| it.bandwidth += 1);
+            key.replace(Arc::new(testing::key("relay", 0)));
+        }
+    };
+    tokio::select! {
+        () = agent.run(|| None, |_| ControlFlow::Continue(())) => unreachable!(),
+        () = operate => assert_eq!(world.signed(), [0, 1]),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_agent_that_was_cut_off_from_its_start_yields_to_a_farewell_since() {
+    let mut world = World::new();
+    world.script = |_, _| Answer::Conflict(30);
+    let mut left = testing::entry(0);
+    (left.profile.standing, left.profile.revision) = (Standing::Leaving, world.revision(30));
+    let list = world.net.sign(world.net.body(Period(5), None, vec![left]));
+    let agent = world.agent(0);
+    tokio::time::sleep(mock::PERIOD).await;
+    let report = |event: Event<'_>| match event {
+        Event::Failed { .. } => ControlFlow::Continue(()),
+        other => ControlFlow::Break(matches!(other, Event::Withdrawn(_))),
+    };
+    let outcome = agent.run_within(mock::PERIOD, || Some(list.clone()), report);
+    assert_eq!((outcome.await, world.signed()), (Some(true), vec![0]));
+}
+
+/// The first command gets no receipt, or one for its first upload alone. The next has only the list.
+#[tokio::test(start_paused = true)]
+async fn past_a_future_revision_a_command_outranks_all_that_an_earlier_one_has_signed() {
+    const FUTURE: i64 = 9_000_000;
+    let scripts: [fn(u16, i64) -> Answer; 2] = [
+        |_, seconds| Answer::Conflict(seconds.max(FUTURE) as u32),
+        |_, seconds| if seconds == FUTURE + 1 { GOOD } else { BUSY },
+    ];
+    for (script, listed) in scripts.into_iter().zip([FUTURE, FUTURE + 1]) {
+        let mut world = World {
+            script,
+            ..World::new()
+        };
+        let first = world.agent(world.revision(FUTURE));
+        let report = |it: Event<'_>| match it {
+            Event::Failed { .. } => ControlFlow::<()>::Continue(()),
+            other => panic!("{other:?}"),
+        };
+        first.run_within(mock::PERIOD, || None, report).await;
+        let kept = world.signed().into_iter().max().unwrap();
+        world.script = |_, _| GOOD;
+        let next = world.first_try(world.agent(world.revision(listed))).await;
+        assert!(kept > FUTURE + 1 && next.unwrap() > kept);
+    }
+}
+
+/// By this machine's clock, which is a day slow, neither key has expired.
+#[tokio::test(start_paused = true)]
+async fn it_signs_and_notes_nothing_that_its_key_cannot_have_and_goes_on_with_the_next_key() {
+    let world = World::new();
+    let (now, far) = (world.now(), world.now() + 90 * DAY);
+    for (unfit, expected) in [
+        (
+            world.signing_key(-1, far),
+            RelayCertificateError::Superseded,
+        ),
+        (
+            world.signing_key(99, now),
+            RelayCertificateError::Expired(now),
+        ),
+    ] {
+        let (sender, noted) = std::sync::mpsc::channel();
+        let agent = (world.agent(0)).noting_revisions(move |it| sender.send(it).unwrap());
+        let key = agent.key();
+        key.replace(unfit);
+        let mut causes = Vec::new();
+        let report = |event: Event<'_>| match event {
+            Event::CannotSign(cause) => {
+                causes.push((cause, noted.try_iter().count()));
+                key.replace(world.signing_key(99, far));
+                ControlFlow::Continue(())
+            }
+            Event::Acknowledged(it, _) => ControlFlow::Break(it.certificate().is_some()),
+            other => panic!("{other:?}"),
+        };
+        assert!(agent.run(|| None, report).await);
+        assert_eq!(causes, [(expected, 0)]);
+    }
 }

@@ -90,10 +90,10 @@ async fn five_stamps_are_no_receipt() {
 async fn two_liars_cannot_use_up_the_revisions() {
     let authorities = Authorities::new(|seat, revision| match (seat, revision) {
         (0 | 1, _) => Answer::Conflict(u32::MAX - 1),
-        (_, ..=40) => Answer::Conflict(40),
+        (_, ..=3) => Answer::Conflict(3),
         _ => GOOD,
     });
-    assert_eq!(authorities.first_outcome().await.unwrap().1, 41);
+    assert_eq!(authorities.first_outcome().await.unwrap().1, 4);
 }
 
 #[tokio::test(start_paused = true)]
@@ -111,34 +111,36 @@ async fn four_refusals_are_final_and_three_are_not() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_stays_away_for_as_long_as_an_honest_authority_asks() {
-    let authorities = Authorities::new(|seat, _| Answer::Wait {
-        seconds: match seat {
-            0 | 1 => 100_000,
-            _ => 600,
-        },
-    });
-    let mut attempts = Vec::new();
-    let report = |event: Event<'_>| {
-        let Event::Failed {
-            retry_at,
-            is_refusal: false,
-            ..
-        } = event
-        else {
-            panic!("{event:?}")
+async fn it_stays_away_for_as_long_as_an_honest_authority_asks_and_at_most_until_the_next_list() {
+    fn asking<const SECONDS: u32>(seat: u16, _: u32) -> Answer {
+        let seconds = if seat < 2 { 100_000 } else { SECONDS };
+        Answer::Wait { seconds }
+    }
+    for (script, expected) in [(asking::<20> as fn(_, _) -> _, 20), (asking::<600>, 60)] {
+        let mut attempts = Vec::new();
+        let report = |event: Event<'_>| {
+            let Event::Failed {
+                retry_at,
+                is_refusal: false,
+                ..
+            } = event
+            else {
+                panic!("{event:?}")
+            };
+            let pause = retry_at.since(system_time()).as_secs();
+            assert!((expected - 1..=expected + 2).contains(&pause));
+            attempts.push(tokio::time::Instant::now());
+            match attempts[..] {
+                [first, second] => ControlFlow::Break(second - first),
+                _ => ControlFlow::Continue(()),
+            }
         };
-        assert!((599..=602).contains(&retry_at.since(system_time()).as_secs()));
-        attempts.push(tokio::time::Instant::now());
-        match attempts[..] {
-            [first, second] => ControlFlow::Break(second - first),
-            _ => ControlFlow::Continue(()),
-        }
-    };
-    assert_eq!(
-        authorities.agent().run(|| None, report).await.as_secs(),
-        600
-    );
+        let mut authorities = Authorities::new(script);
+        // No round is near.
+        authorities.network = mock::network(system_time() + 10 * mock::PERIOD);
+        let pause = authorities.agent().run(|| None, report).await;
+        assert_eq!(pause.as_secs(), expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -272,4 +274,24 @@ async fn it_dates_no_descriptor_ahead_though_three_refuse_a_fresh_one_for_a_lowe
         let published = Authorities::new(script).agent().run(|| None, report).await;
         assert!(published.since(system_time()).as_secs() < 60);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_unsigned_word_that_there_is_no_list_takes_a_second_key_away() {
+    let (net, mut wanted) = (
+        mock::network(system_time()),
+        testing::descriptor(0, system_time()),
+    );
+    wanted.profile.extras =
+        lanternway_format::Extras::new(&Default::default(), Some(PublicKey([7; 32])));
+    let (sender, uploads) = std::sync::mpsc::channel();
+    let agent = mock::agent_of(&net, wanted.into(), move |_, path, body| {
+        if let Ok(upload) = SignedDescriptor::parse(body) {
+            sender.send(upload).unwrap();
+        }
+        mock::about_list(None, path).or(Some(mock::refusal(503)))
+    });
+    (agent.run_within(mock::PERIOD, || None, |_| ControlFlow::<()>::Continue(()))).await;
+    let lacks = Vec::from_iter(uploads.try_iter().map(|it| it.profile().extras.is_empty()));
+    assert!(!lacks.is_empty() && !lacks.contains(&true));
 }

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Body, Descriptor, Fingerprint, Network, Period, Timestamp, descriptor, limits::MAX_LINE_BYTES,
-    revision,
+    Body, Descriptor, Fingerprint, Height, Network, Period, Timestamp, descriptor,
+    limits::MAX_LINE_BYTES, revision,
 };
 
 const LEFT: &str = "left ";
@@ -129,6 +129,13 @@ impl Departures {
     /// The highest revision that a key is known to have been dropped with.
     pub fn revision(&self, id: Fingerprint) -> Option<u32> {
         self.revisions.get(&id).copied()
+    }
+
+    /// Whether an entry that came after the document of this period and height may have been dropped and forgotten
+    /// by `body`, whose departures these are.
+    pub fn may_miss_stay(&self, body: &Body, period: Period, height: Height) -> bool {
+        let forgotten_periods = self.since.0.saturating_sub(period.0);
+        forgotten_periods.min(body.height.since(height)) > LEAST_STAY_PERIODS
     }
 
     /// The time from which each descriptor is either unlisted so far or still known, if all drops after this period are.

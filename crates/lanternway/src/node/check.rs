@@ -1,7 +1,7 @@
 //! `--check`: whether a server could start by a configuration file. It changes nothing, and works beside one that runs.
 
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
 use lanternway_monitor::NoPass;
@@ -39,8 +39,11 @@ pub fn report(
 }
 
 /// Returns what only a start can settle.
-async fn check_host(folders: [&Path; 2], ports: &[&Endpoint]) -> anyhow::Result<Vec<String>> {
-    folders.into_iter().try_for_each(check_folder)?;
+pub async fn check_host<'a>(
+    folders: impl IntoIterator<Item = &'a PathBuf>,
+    ports: &[&Endpoint],
+) -> anyhow::Result<Vec<String>> {
+    folders.into_iter().try_for_each(|it| check_folder(it))?;
     let (mut warnings, mut addresses) = (Vec::new(), Vec::new());
     for endpoint in ports {
         let failure = || format!("can't listen on {endpoint}");

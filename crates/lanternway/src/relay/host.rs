@@ -1,15 +1,18 @@
 //! `lanternway relay --config`: one agent for all the relays of a host.
 
-use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
+use lanternway_monitor::NoPass;
+use lanternway_net::Endpoint;
 use lanternway_net::accept::listen_address;
-use lanternway_relay::{Host, HostConfig, RelayConfig};
+use lanternway_relay::{Findings, Host, HostConfig};
 use lanternway_server::PrivatePort;
 use serde_json::json;
 
 use super::status;
+use crate::node::check::check_host;
 use crate::output::Output;
 use crate::signals;
 
@@ -33,18 +36,15 @@ pub async fn run(config: HostConfig, output: &Output) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn check(config: &HostConfig, output: &Output) -> anyhow::Result<()> {
-    let (mut relays, mut lines, mut faults) = (Vec::new(), Vec::new(), Vec::new());
-    let mut holders = BTreeMap::new();
+pub async fn check(file: &Path, output: &Output) -> anyhow::Result<()> {
+    let found = async {
+        let config = HostConfig::load(file)?;
+        anyhow::Ok((warnings(&config).await?, config))
+    };
+    let (warnings, config) = (found.await).map_err(|it| NoPass::Failed(format!("{it:#}")))?;
+    let (mut relays, mut lines) = (Vec::new(), Vec::new());
     for (name, relay) in &config.relays {
-        let Ok(relay) = relay.as_ref().inspect_err(|it| faults.push(it.to_string())) else {
-            continue;
-        };
-        for own in unshareable(relay)? {
-            if let Some(other) = holders.insert(own.clone(), name) {
-                faults.push(format!("relays {other} and {name} both have the {own}"));
-            }
-        }
+        let Ok(relay) = relay else { continue };
         let (settings, dir) = (&relay.settings, relay.dir.display().to_string());
         let addresses = Vec::from_iter(settings.addresses.iter().map(|it| it.to_string()));
         let place = addresses.first().unwrap_or(&settings.listen);
@@ -64,26 +64,43 @@ pub fn check(config: &HostConfig, output: &Output) -> anyhow::Result<()> {
             "contact": settings.contact,
         }));
     }
-    ensure!(faults.is_empty(), "{}", faults.join("\n"));
-    lanternway_files::read_network(&config.network)?;
-    lines.push(format!("{} is well formed", config.file.display()));
-    output.report(&json!({ "relays": relays }), lines.join("\n"))
+    lines.extend(warnings.iter().map(|it| format!("warning: {it}")));
+    lines.push(format!("{} is good", file.display()));
+    let json = json!({ "relays": relays, "warnings": warnings });
+    output.conclude(&json, lines.join("\n"), Ok(()))
 }
 
-/// What no other relay of the host may have, as far as the file shows it.
-fn unshareable(relay: &RelayConfig) -> anyhow::Result<Vec<String>> {
-    let mut all = Vec::new();
-    for (what, path) in [
-        ("folder", Some(&relay.dir)),
-        ("identity key", relay.identity_key.as_ref()),
-    ] {
-        let Some(path) = path else { continue };
-        let path = PathBuf::from_iter(std::path::absolute(path)?.components());
-        all.push(format!("{what} {}", path.display()));
+/// Fails if the host or any relay couldn't start.
+async fn warnings(config: &HostConfig) -> anyhow::Result<Vec<String>> {
+    let Findings {
+        mut faults,
+        mut warnings,
+    } = config.check().await?;
+    let (mut holders, mut listens) = (BTreeMap::new(), BTreeSet::new());
+    for (name, relay) in &config.relays {
+        let Ok(relay) = relay else { continue };
+        // A start would find its lock taken.
+        let dir = PathBuf::from_iter(std::path::absolute(&relay.dir)?.components());
+        if let Some(other) = holders.insert(dir, name) {
+            let dir = relay.dir.display();
+            faults.push(format!(
+                "relays {other} and {name} both have the folder {dir}"
+            ));
+        }
+        listens.insert(&relay.settings.listen);
     }
-    let settings = &relay.settings;
-    let first = (settings.addresses.first()).map_or(settings.listen.clone(), |it| it.to_string());
-    // The system picks another port for each.
-    all.extend((!first.ends_with(":0")).then(|| format!("address {first}")));
-    Ok(all)
+    ensure!(faults.is_empty(), "{}", faults.join("\n"));
+    // Relays may share a port, and the system picks a free one in place of 0.
+    let mut ports = Vec::new();
+    for listen in listens.into_iter().filter(|it| !it.ends_with(":0")) {
+        ports.push(Endpoint::from(listen_address(listen).await?));
+    }
+    ports.sort_by_cached_key(Endpoint::to_string);
+    ports.dedup();
+    if let Some(status) = &config.status {
+        ports.push(listen_address(status).await?.into());
+    }
+    let folders = holders.keys().chain([&config.data_dir]);
+    warnings.extend(check_host(folders, &Vec::from_iter(&ports)).await?);
+    Ok(warnings)
 }

@@ -126,17 +126,62 @@ fn a_check_of_a_hosts_file_names_what_two_relays_cannot_share() {
         );
         fs::write(dir.join("relays.toml"), text).unwrap();
     };
+    lanternway_files::config::read_or_create_key(&dir.join("key")).unwrap();
     write("");
-    succeed(dir, check);
+    assert_eq!(succeed(dir, check)["check"], "passed");
     for (second, shared) in [
-        ("dir = './host/a/'", "folder"),
-        ("identity_key = 'key'", "identity key"),
-        ("address = '127.0.0.1:1'", "address 127.0.0.1:1"),
-        ("listen = '127.0.0.1:1'", "address 127.0.0.1:1"),
+        ("dir = './host/a/'", "a and b both have the folder"),
+        (
+            "identity_key = 'key'",
+            "b: the relay in host/a has the identity",
+        ),
+        (
+            "address = '127.0.0.1:1'",
+            "host/a has the address 127.0.0.1:1",
+        ),
+        (
+            "listen = '127.0.0.1:1'",
+            "host/a has the address 127.0.0.1:1",
+        ),
+        ("onion_key = 'typo'", "b: typo: No such file"),
+        ("listen = '192.0.2.9:9'", "can't listen on 192.0.2.9:9"),
     ] {
         write(second);
-        fail(dir, check, 1, &format!("a and b both have the {shared}"));
+        fail(dir, check, 1, shared);
     }
+    assert!(!dir.join("host").exists());
+}
+
+#[test]
+fn a_renewal_without_the_family_key_leaves_no_relay_without_its_family() {
+    let (folder, _port) = folder();
+    let dir = folder.path();
+    succeed(dir, "relay-keys init --family-key family a");
+    let certificates = ["a --family-key family", "a"].map(|options| {
+        succeed(dir, &format!("{RENEW} {options}"));
+        let made = fs::read(dir.join("host/a/family.cert")).unwrap();
+        fs::remove_dir_all(dir.join("host")).unwrap();
+        made
+    });
+    assert_eq!(certificates[0], certificates[1]);
+}
+
+#[test]
+fn no_family_is_founded_beside_a_relay_whose_family_key_is_offline() {
+    let (folder, _port) = folder();
+    let (dir, check) = (folder.path(), "relay --config relays.toml --check");
+    let text = "network = 'network.toml'\ndata_dir = 'host'\n[defaults]\nlisten = '127.0.0.1:0'\n\
+                family_key = 'host/family'\n[relay.a]\n[relay.b]";
+    fs::write(dir.join("relays.toml"), text).unwrap();
+    succeed(dir, check);
+    succeed(dir, "relay-keys init --family-key family a");
+    succeed(dir, &format!("{RENEW} --family-key family a"));
+    fail(
+        dir,
+        check,
+        1,
+        "b: host/family is missing, and the relay in host/a has a family",
+    );
 }
 
 #[test]
@@ -190,6 +235,6 @@ fn an_unfit_signing_key_or_family_certificate_is_refused_by_name() {
         master
             .renew(&network, clock, day, false, &dir.join("host/a"))
             .unwrap();
-        fail(dir, RUN, 1, cause);
+        fail(dir, &format!("{RUN} --timeout 100ms"), 1, cause);
     }
 }

@@ -214,7 +214,7 @@ fn the_offline_identity_key_takes_a_relay_back_from_a_thief_of_its_host() {
         dir,
         &thiefs,
         1,
-        "refused: a later signing key has replaced this one",
+        "signing.key: a later signing key has replaced this one",
     );
 
     for (name, cause) in [("a", "a later signing key"), ("b", "this is the folder of")] {
@@ -247,10 +247,79 @@ fn the_offline_identity_key_takes_a_relay_back_from_a_thief_of_its_host() {
     );
     let last = renew("--revoke --out clean offline/a")["relays"][0]["last_revision"].as_u64();
     let farewell = succeed(dir, "relay --network network.toml --dir clean/a --leave");
-    assert_eq!(farewell["revision"].as_u64(), last.map(|it| it - 0xffff));
+    // The key's first revision has a receipt, and then the one that no earlier command can have reached.
+    assert_eq!(
+        farewell["revision"].as_u64(),
+        last.map(|it| it - 0xffff + 64)
+    );
     let retire = format!(
         "relay --network network.toml --dir offline/a --retire {}",
         a.id()
     );
     assert_eq!(succeed(dir, &retire)["standing"], "retired");
+}
+
+/// Each of these once made a new agent, which knew nothing of the farewell.
+#[test]
+#[ignore = "long"]
+fn a_farewell_outlasts_renewals_and_reloads() {
+    let net = Net::start(0);
+    let renew = "relay-keys renew --network network.toml --out host offline/a offline/b";
+    succeed(net.dir(), "relay-keys init offline/a offline/b");
+    succeed(net.dir(), renew);
+    let host = Host::start(&net, "[relay.a]\n[relay.b]");
+    host.await_page("/health", 200, "ok");
+    let leave = "relay --network network.toml --dir offline/a --leave";
+    let farewell = succeed(net.dir(), leave);
+    // The first round comes before any list shows the farewell.
+    for (bandwidth, listen) in [(71, "127.0.0.1:0"), (72, "localhost:0")] {
+        succeed(net.dir(), renew);
+        let changes = format!("bandwidth = {bandwidth}\nlisten = '{listen}'\n");
+        host.rewrite(&format!("[relay.a]\n{changes}[relay.b]\n{changes}"));
+        host.await_entry("b", |it| it.bandwidth == bandwidth && it.is_usable());
+        host.await_page("/health/a", 503, "taken out of use with --leave");
+    }
+    net.await_everyone(&net.authorities[0]);
+    let left = host.await_entry("a", |_| true).profile;
+    assert_eq!(farewell["revision"], left.revision);
+    host.await_page("/metrics", 200, "receipts_total{relay=\"b\"} 3\n");
+}
+
+#[test]
+#[ignore = "long"]
+fn a_renewal_that_goes_wrong_costs_a_relay_neither_its_use_nor_its_family() {
+    let net = Net::start(0);
+    let dir = net.dir();
+    succeed(dir, "relay-keys init --family-key family offline/a");
+    succeed(
+        dir,
+        "relay-keys renew --network network.toml --family-key family --out host offline/a",
+    );
+    let host = Host::start(&net, "[relay.a]");
+    let family = host.await_entry("a", Entry::is_usable).profile.family;
+    await_some("a spare", || {
+        fs::metadata(dir.join("host/a/signing.key.spare")).ok()
+    });
+    drop(host);
+    let day = std::time::Duration::from_secs(86_400);
+    let clocks = [
+        (system_time() - 2 * day, "expired at"),
+        (system_time() + 999 * day, "check the clock"),
+    ];
+    for (bandwidth, (clock, cause)) in (71..).zip(clocks) {
+        let mut master = lanternway_relay::Master::open(&dir.join("offline/a")).unwrap();
+        (master.renew(
+            net.testnet.network(),
+            clock,
+            day,
+            false,
+            &dir.join("host/a"),
+        ))
+        .unwrap();
+        fs::remove_file(dir.join("host/a/family.cert")).unwrap();
+        let host = Host::start(&net, &format!("[relay.a]\nbandwidth = {bandwidth}"));
+        let entry = host.await_entry("a", |it| it.bandwidth == bandwidth && it.is_usable());
+        assert!(family.is_some() && entry.profile.family == family);
+        host.await_page("/health/a", 503, cause);
+    }
 }

@@ -51,6 +51,25 @@ impl Board {
         self.content.lock().expect("no holder panics")
     }
 
+    /// Keeps a relay's row true. A `condition` is that of a new agent.
+    pub(super) fn note(
+        &self,
+        name: &Word,
+        condition: Option<Condition>,
+        has_agent: bool,
+        fault: Option<String>,
+    ) {
+        let mut content = self.lock();
+        let row = content.rows.entry(name.clone()).or_default();
+        if let Some(fault) = fault.as_ref().filter(|_| fault != row.fault) {
+            tracing::error!("{fault}");
+        }
+        if let Some(condition) = condition {
+            row.condition = condition;
+        }
+        (row.fault, row.has_agent) = (fault, has_agent);
+    }
+
     /// What it says now.
     pub fn status(&self) -> HostStatus {
         let (list, content) = (self.documents.usable(), self.lock());

@@ -26,6 +26,8 @@ pub struct HostConfig {
     pub status: Option<String>,
     /// By name. A fault in one relay's section is that relay's alone.
     pub relays: BTreeMap<Word, Result<RelayConfig, FileError>>,
+    /// Each section's folder, as far as a faulty one tells.
+    pub(super) folders: BTreeMap<Word, PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -100,13 +102,39 @@ impl HostConfig {
                 file.relay_config(path, name, table).map_err(in_section),
             )
         });
+        let folder = |(name, table): (&Word, _)| {
+            let dir = file.folder(path, name, table);
+            (
+                name.clone(),
+                dir.unwrap_or_else(|_| file.data_dir.join(name.as_str())),
+            )
+        };
         Ok(Self {
+            folders: file.relay.iter().map(folder).collect(),
             relays: relays.collect(),
             file: path.into(),
             network: file.network,
             data_dir: file.data_dir,
             status: file.status.map(|it| it.0),
         })
+    }
+
+    /// Each folder, with the family key that its section is known to name.
+    pub(super) fn family_keys(&self) -> Vec<(PathBuf, Option<PathBuf>)> {
+        let key = |name| {
+            self.relays
+                .get(name)?
+                .as_ref()
+                .ok()?
+                .settings
+                .family_key
+                .clone()
+        };
+        Vec::from_iter(
+            self.folders
+                .iter()
+                .map(|(name, dir)| (dir.clone(), key(name))),
+        )
     }
 
     /// No relay's name begins with a dot.
@@ -116,6 +144,13 @@ impl HostConfig {
 }
 
 impl File {
+    fn folder(&self, path: &Path, name: &Word, table: &toml::Table) -> Result<PathBuf, String> {
+        let own = table.get("dir").and_then(|it| it.as_str());
+        let mut dir = own.map(PathBuf::from).or(self.defaults.dir.clone());
+        config::resolve_paths(path, [("dir", dir.as_mut())]).map_err(|error| error.cause)?;
+        Ok(dir.unwrap_or_else(|| self.data_dir.join(name.as_str())))
+    }
+
     fn relay_config(
         &self,
         path: &Path,
@@ -133,9 +168,8 @@ impl File {
             .or(defaults.nickname)
             .or(name.as_str().parse().ok()))
         .ok_or("`nickname` is missing, and the name isn't up to 19 letters and digits")?;
-        let mut dir = own.dir.or(defaults.dir);
         let mut relay = RelayConfig {
-            dir: self.data_dir.join(name.as_str()),
+            dir: self.folder(path, name, table)?,
             identity_key: own.identity_key.or(defaults.identity_key),
             second_key: own.second_key.or(defaults.second_key),
             capabilities: (own.capabilities.or(defaults.capabilities)).unwrap_or_default(),
@@ -163,14 +197,12 @@ impl File {
             return Err("`address` is missing, and `probe_port` needs it".into());
         }
         let paths = [
-            ("dir", dir.as_mut()),
             ("identity_key", relay.identity_key.as_mut()),
             ("second_key", relay.second_key.as_mut()),
             ("onion_key", relay.settings.onion_key.as_mut()),
             ("family_key", relay.settings.family_key.as_mut()),
         ];
         config::resolve_paths(path, paths).map_err(|error| error.cause)?;
-        relay.dir = dir.unwrap_or(relay.dir);
         Ok(relay)
     }
 }
