@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     config::{self, FileError, MAX_TOML_BYTES},
-    draft,
+    draft, secrets,
 };
 use lanternway_format::{
     Digest, Handover, KeyCertificate, Network, PublicKey, Rank, RankedHandover, SecretKey, Signer,
@@ -108,9 +108,26 @@ impl Keyring {
         Ok(paths.iter().rev().map(read).collect())
     }
 
-    /// Retires the sealing secret, so that the next call for one makes another. Returns its new file.
-    pub fn retire_sealing_secret(&self) -> Result<PathBuf, FileError> {
+    /// Puts a new sealing secret in the present one's place, and returns the file that keeps that one.
+    ///
+    /// The folder has a sealing key at every moment, so a failure or a kill stops no server, and this can be repeated.
+    pub fn replace_sealing_secret(&self) -> Result<PathBuf, FileError> {
+        let current = self.dir.join(SEALING_KEY_FILE);
         let retired = self.numbered(RETIRED_SEALING_PREFIX, ".key")?;
+        let read = |path: &Path| config::read_bytes(path, MAX_TOML_BYTES);
+        // An earlier try got this far. One of release 0.6 left no `sealing.key`.
+        let has_it = |last: &&PathBuf| !current.exists() || read(last).ok() == read(&current).ok();
+        let kept = match retired.last().filter(has_it) {
+            Some(last) => last.clone(),
+            None => {
+                let path = self.next_retired_path(&retired)?;
+                config::create_secret(&path, &read(&current)?).map(|()| path)?
+            }
+        };
+        secrets::replace_key(&current, &SecretKey::generate()).map(|()| kept)
+    }
+
+    fn next_retired_path(&self, retired: &[PathBuf]) -> Result<PathBuf, FileError> {
         if retired.len() >= MAX_RETIRED_SEALING_KEYS {
             let cause = format!(
                 "holds {} retired sealing keys, and each slows the server; delete one that no network file in use names",
@@ -121,13 +138,8 @@ impl Keyring {
         let last = retired
             .last()
             .and_then(|path| number(path, RETIRED_SEALING_PREFIX, ".key"));
-        let name = format!(
-            "{RETIRED_SEALING_PREFIX}{}.key",
-            u64::from(last.unwrap_or(0)) + 1
-        );
-        let (current, path) = (self.dir.join(SEALING_KEY_FILE), self.dir.join(name));
-        fs::rename(&current, &path).map_err(|error| FileError::new(&current, error))?;
-        Ok(path)
+        let next = u64::from(last.unwrap_or(0)) + 1;
+        Ok(self.dir.join(format!("{RETIRED_SEALING_PREFIX}{next}.key")))
     }
 
     /// Adds a signing key, and returns its file.

@@ -39,7 +39,8 @@ impl Order {
             file.set_permissions(fs::Permissions::from_mode(0o644))?;
             file.lock().map(|()| file)
         };
-        (File::create(&path).and_then(lock)).map_err(|error| FileError::new(&path, error))
+        // The service's user owns the folder, and could have put a link there meanwhile.
+        (File::create_new(&path).and_then(lock)).map_err(|error| FileError::new(&path, error))
     }
 
     /// Whether there was an order. Its command learns of that by the file's removal.

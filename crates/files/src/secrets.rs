@@ -28,16 +28,9 @@ enum Owner {
 }
 
 fn create(path: &Path, content: &[u8], owner: Owner) -> Result<(), FileError> {
-    let folder = folder_of(path);
     let create = || -> io::Result<()> {
-        let mut file = beside(path)?;
-        if let Owner::Folders = owner {
-            give_to_owner(file.as_file(), &fs::metadata(folder)?)?;
-        }
-        file.write_all(content)?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
-        File::open(folder)?.sync_all()
+        prepare(path, content, owner)?.persist_noclobber(path)?;
+        File::open(folder_of(path))?.sync_all()
     };
     create().map_err(|error| match error.kind() {
         io::ErrorKind::AlreadyExists => {
@@ -45,6 +38,25 @@ fn create(path: &Path, content: &[u8], owner: Owner) -> Result<(), FileError> {
         }
         _ => FileError::new(path, error),
     })
+}
+
+/// Durably puts this key in place of a service's, of which the caller has kept a copy.
+pub(crate) fn replace_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
+    let replace = || -> io::Result<()> {
+        prepare(path, key_text(key).as_bytes(), Owner::Folders)?.persist(path)?;
+        File::open(folder_of(path))?.sync_all()
+    };
+    replace().map_err(|error| FileError::new(path, error))
+}
+
+fn prepare(path: &Path, content: &[u8], owner: Owner) -> io::Result<tempfile::NamedTempFile> {
+    let mut file = beside(path)?;
+    if let Owner::Folders = owner {
+        give_to_owner(file.as_file(), &fs::metadata(folder_of(path))?)?;
+    }
+    file.write_all(content)?;
+    file.as_file().sync_all()?;
+    Ok(file)
 }
 
 /// A private file with the name of a draft for `path`, so that what a kill leaves is cleared away.

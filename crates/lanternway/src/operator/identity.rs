@@ -5,13 +5,16 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, anyhow, ensure};
+use anyhow::{Context as _, anyhow, bail};
 use argon2::{Algorithm, Argon2, Params, Version};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit as _, Nonce, aead::Aead as _};
 use clap::Args;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{Digest, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
+use tracing::warn;
+
+use super::passphrase::{NOT_UTF_8, Passphrase};
 
 /// A file without a passphrase has format 1.
 const FORMAT: u32 = 2;
@@ -19,10 +22,6 @@ const FORMAT: u32 = 2;
 /// Argon2id's cost, which is part of the format. RFC 9106 has three passes over 64 MiB for the smallest machines.
 const MEMORY_KIB: u32 = 256 << 10;
 const PASSES: u32 = 3;
-
-/// A thief of the file can guess for years, and no cost makes up for a short passphrase.
-const MIN_PASSPHRASE_CHARS: usize = 12;
-const MAX_PASSPHRASE_BYTES: u64 = 1024;
 
 #[derive(Args)]
 pub struct Identity {
@@ -44,11 +43,16 @@ impl Identity {
             return Ok(plain?);
         }
         let file = Sealed::parse(&text).map_err(|cause| FileError::new(&self.path, cause))?;
-        let passphrase = match &self.passphrase_file {
-            Some(path) => Passphrase::read(path)?,
-            None => Passphrase::ask(&format!("Passphrase of {}: ", self.path.display()))?,
-        };
-        (file.open(&passphrase)).with_context(|| self.path.display().to_string())
+        let name = self.path.display();
+        let prompt = format!("Passphrase of {name}: ");
+        let passphrase = Passphrase::recall(self.passphrase_file.as_deref(), &prompt)?;
+        let key = (file.open(&passphrase)).with_context(|| name.to_string())?;
+        if passphrase.has_lost_letters() {
+            warn!(
+                "{name} was protected at a terminal without UTF-8, so only what is ASCII of its passphrase counts, and others open it too; set another with `keys passphrase`"
+            );
+        }
+        Ok(key)
     }
 
     /// Gives a copy of the key the records that commands keep beside it, of what it has certified and approved.
@@ -87,56 +91,19 @@ pub fn create(path: &Path, key: &SecretKey, passphrase: Option<&Passphrase>) -> 
     opened.map(drop).with_context(context)
 }
 
-pub struct Passphrase(String);
-
-impl Passphrase {
-    /// A new one, from this file, or else typed twice.
-    pub fn choose(file: Option<&Path>) -> anyhow::Result<Self> {
-        let chosen = file.map_or_else(|| Self::ask("New passphrase: "), Self::read)?;
-        ensure!(
-            chosen.0.chars().count() >= MIN_PASSPHRASE_CHARS,
-            "a passphrase needs at least {MIN_PASSPHRASE_CHARS} characters; nothing was written"
-        );
-        ensure!(
-            file.is_some() || Self::ask("The same again: ")?.0 == chosen.0,
-            "the two passphrases differ; nothing was written"
-        );
-        Ok(chosen)
-    }
-
-    fn ask(prompt: &str) -> anyhow::Result<Self> {
-        let typed = rpassword::prompt_password(prompt);
-        let advice =
-            "no passphrase could be read from a terminal; --help has the option for a file";
-        typed.map(Self).context(advice)
-    }
-
-    /// It must be one that can be typed too.
-    fn read(path: &Path) -> anyhow::Result<Self> {
-        let text = config::read_text(path, MAX_PASSPHRASE_BYTES)?;
-        let line = text.trim_end_matches(['\r', '\n']);
-        ensure!(
-            !line.contains(char::is_control),
-            "{}: a passphrase is one line, without tabs or other control characters",
-            path.display()
-        );
-        Ok(Self(line.into()))
-    }
-
-    /// Each file has a salt of its own, so the cipher's key is used once, and its nonce can be zero.
-    fn cipher(&self, salt: &Digest) -> anyhow::Result<ChaCha20Poly1305> {
-        let params = Params::new(MEMORY_KIB, PASSES, 1, None).expect("they are in range");
-        let mut key = [0; 32];
-        Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-            .hash_password_into(self.0.as_bytes(), &salt.0, &mut key)
-            .map_err(|it| {
-                anyhow!(
-                    "a passphrase takes {} MiB of memory: {it}",
-                    MEMORY_KIB >> 10
-                )
-            })?;
-        Ok(ChaCha20Poly1305::new(&key.into()))
-    }
+/// Each file has a salt of its own, so the cipher's key is used once, and its nonce can be zero.
+fn cipher(passphrase: &str, salt: &Digest) -> anyhow::Result<ChaCha20Poly1305> {
+    let params = Params::new(MEMORY_KIB, PASSES, 1, None).expect("they are in range");
+    let mut key = [0; 32];
+    Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
+        .hash_password_into(passphrase.as_bytes(), &salt.0, &mut key)
+        .map_err(|it| {
+            anyhow!(
+                "a passphrase takes {} MiB of memory: {it}",
+                MEMORY_KIB >> 10
+            )
+        })?;
+    Ok(ChaCha20Poly1305::new(&key.into()))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -155,7 +122,8 @@ struct Sealed {
 impl Sealed {
     fn of(key: &SecretKey, passphrase: &Passphrase) -> anyhow::Result<Self> {
         let salt = Digest(rand::random());
-        let sealed = (passphrase.cipher(&salt)?).encrypt(&Nonce::default(), &key.expose_seed()[..]);
+        let sealed =
+            cipher(passphrase.as_str(), &salt)?.encrypt(&Nonce::default(), &key.expose_seed()[..]);
         let mut file = Self {
             format: FORMAT,
             identity: key.public(),
@@ -175,9 +143,20 @@ impl Sealed {
 
     fn open(&self, passphrase: &Passphrase) -> anyhow::Result<SecretKey> {
         let sealed = hex::decode(&self.sealed)?;
-        let seed = (passphrase.cipher(&self.salt)?).decrypt(&Nonce::default(), &sealed[..]);
-        let key = (seed.ok().and_then(|it| it.try_into().ok())).map(SecretKey::from_seed);
-        (key.filter(|it| it.public() == self.identity)).context("the passphrase is wrong")
+        for spelling in passphrase.spellings() {
+            let seed = cipher(&spelling, &self.salt)?.decrypt(&Nonce::default(), &sealed[..]);
+            let key = (seed.ok().and_then(|it| it.try_into().ok())).map(SecretKey::from_seed);
+            if let Some(key) = key.filter(|it| it.public() == self.identity) {
+                return Ok(key);
+            }
+        }
+        match passphrase.as_str() {
+            _ if passphrase.has_lost_letters() => bail!("the passphrase is wrong: {NOT_UTF_8}"),
+            text if text.trim() != text => {
+                bail!("the passphrase is wrong, and begins or ends with a space")
+            }
+            _ => bail!("the passphrase is wrong"),
+        }
     }
 
     fn sum(&self) -> Digest {

@@ -19,7 +19,8 @@ use tracing::warn;
 
 use super::{
     handover::Current,
-    identity::{self, Identity, Passphrase},
+    identity::{self, Identity},
+    passphrase::Passphrase,
 };
 use crate::{
     new_files::check_absent,
@@ -144,7 +145,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             output.report(&object, format_args!("{key},{identity}"))
         }
         Command::Sealing { keys, replace } => {
-            let retired = replace.then(|| Keyring::new(&keys).retire_sealing_secret());
+            let retired = replace.then(|| Keyring::new(&keys).replace_sealing_secret());
             let (retired, key) = (retired.transpose()?, sealing_key(&keys)?);
             if let Some(retired) = retired {
                 remark(format_args!(
@@ -242,6 +243,7 @@ impl Protect {
         let key = self.identity.open()?;
         let choose = || Passphrase::choose(self.new_passphrase_file.as_deref());
         let passphrase = (!self.remove).then(choose).transpose()?;
+        self.out.parent().map(create_private_dir).transpose()?;
         identity::create(&self.out, &key, passphrase.as_ref())?;
         if let Err(error) = self.identity.copy_records_to(&self.out) {
             warn!(
@@ -264,7 +266,7 @@ impl Protect {
 impl Renew {
     fn run(&self, revoke: bool, output: &Output) -> anyhow::Result<()> {
         let identity = self.certify.identity.open()?;
-        let earlier = self.earlier_keys(&identity.public())?;
+        let earlier = self.earlier_keys(&identity.public(), revoke)?;
         let (signing_file, signer) = self.certify.issue(&identity, &earlier, revoke)?;
         let KeyCertificate {
             serial,
@@ -288,13 +290,6 @@ impl Renew {
                  If the server is lost, any other operator can put this in their key folder: {}",
                 file.display()
             )?;
-            if earlier.is_empty() {
-                warn!(
-                    "this machine knows of no earlier key. If its clock is behind, or was once ahead, one may \
-                     have a higher serial, and is then NOT revoked. To be sure, run this again with \
-                     --network and --document"
-                );
-            }
         }
         output.report(
             &json!({
@@ -312,7 +307,11 @@ impl Renew {
 
     /// The identity's earlier keys, as far as the folder, the record beside the identity key and the
     /// document tell. Any of them may be lost or old.
-    fn earlier_keys(&self, identity: &PublicKey) -> anyhow::Result<Vec<KeyCertificate>> {
+    fn earlier_keys(
+        &self,
+        identity: &PublicKey,
+        revoke: bool,
+    ) -> anyhow::Result<Vec<KeyCertificate>> {
         let (folder, record) = (&self.certify.keys, self.certify.record());
         let signers = Keyring::new(folder).signers()?.into_iter();
         let skip = |error: &_| warn!("{error}; going on without it");
@@ -332,8 +331,20 @@ impl Renew {
             Some(Err(error)) => skip(&error),
             _ => {}
         }
+        // A key from a clock that was ahead of this one has a higher serial, and wouldn't be revoked.
+        let is_blind = revoke && earlier.is_empty();
+        let unknown = "nothing was revoked: this machine knows of no earlier key, so it can't tell which serial to pass";
+        ensure!(
+            !is_blind || self.document.is_some(),
+            "{unknown}. Add --network, and a current --document"
+        );
         if let Some((network, document)) = self.network.clone().zip(self.document.clone()) {
             let (trust, document) = Current { network, document }.load_with_document()?;
+            let expiry = trust.network().schedule().usable_until(document.period());
+            ensure!(
+                !is_blind || system_time() <= expiry,
+                "{unknown}, and by its clock the document expired at {expiry}. Fetch a current one"
+            );
             let seat = (trust.committee().seat_of(identity))
                 .with_context(|| format!("{identity} is not one of the authorities"))?;
             let listed = document

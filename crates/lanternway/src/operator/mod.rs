@@ -7,6 +7,7 @@ mod keys;
 mod merge_order;
 mod network;
 mod orders;
+mod passphrase;
 mod relay_keys;
 
 use clap::Subcommand;

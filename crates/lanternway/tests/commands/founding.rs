@@ -6,7 +6,7 @@ use lanternway_files::keyring::{Keyring, handover_text, read_handover};
 use lanternway_files::{config, founding};
 use tempfile::tempdir;
 
-use crate::handover::{CURRENT, write_document};
+use crate::handover::{CURRENT, write_document, write_document_ahead};
 use crate::support::{command, fail, run, succeed};
 
 #[path = "../support/ahead.rs"]
@@ -298,6 +298,45 @@ fn a_revocation_into_an_empty_folder_passes_a_key_from_a_clock_that_was_ahead() 
     let revoking = make("revoke", "empty");
     assert!(revoking.revokes_below > in_use.serial);
     assert!(revoking.from <= lanternway_net::system_time().as_secs());
+}
+
+#[test]
+fn a_revocation_that_knows_no_earlier_key_takes_a_current_document() {
+    let folder = tempdir().unwrap();
+    let (dir, identity) = (folder.path(), "a/offline/identity.key");
+    found(dir);
+    fs::remove_file(dir.join(format!("{identity}.newest.toml"))).unwrap();
+    let revoke = format!("keys revoke --identity {identity} --keys empty");
+    fail(dir, &revoke, 1, "nothing was revoked");
+    let revoke = format!("{revoke} {CURRENT}");
+    write_document_ahead(dir, -5, |_| {});
+    fail(dir, &revoke, 1, "the document expired");
+    assert!(!dir.join("empty").exists());
+    write_document_ahead(dir, 0, |_| {});
+    succeed(dir, &revoke);
+}
+
+#[test]
+fn a_sealing_key_stays_until_the_new_one_is_written() {
+    let folder = tempdir().unwrap();
+    let (dir, show) = (folder.path(), "keys sealing --keys keys");
+    let (first, replace) = (succeed(dir, show), format!("{show} --replace"));
+    let [current, retired] =
+        ["keys/sealing.key", "keys/sealing-retired-1.key"].map(|it| dir.join(it));
+    let old = fs::read(&current).unwrap();
+    // As on a full disk, files can be renamed and not filled.
+    let limited = format!("ulimit -f 0; exec \"$0\" {replace}");
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", &limited, env!("CARGO_BIN_EXE_lanternway")]);
+    assert!(!shell.current_dir(dir).output().unwrap().status.success());
+    assert_eq!(succeed(dir, show), first);
+    // What a kill between the steps leaves.
+    fs::write(&retired, &old).unwrap();
+    assert_ne!(succeed(dir, &replace), first);
+    fs::remove_file(&current).unwrap();
+    assert_ne!(succeed(dir, &replace), first);
+    assert_eq!(fs::read(&retired).unwrap(), old);
+    assert_eq!(fs::read_dir(dir.join("keys")).unwrap().count(), 2);
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn write_newest(dir: &Path, edit: impl FnOnce(&mut Body)) {
     write_document_ahead(dir, 1, edit);
 }
 
-fn write_document_ahead(dir: &Path, periods: i64, edit: impl FnOnce(&mut Body)) -> Document {
+pub fn write_document_ahead(dir: &Path, periods: i64, edit: impl FnOnce(&mut Body)) -> Document {
     let network = TestNetwork {
         network: lanternway_files::read_network(&dir.join("network.toml"))
             .unwrap()

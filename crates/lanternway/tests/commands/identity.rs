@@ -1,9 +1,10 @@
 //! Passphrases of identity keys.
 
 use std::fs;
-use std::io::Write as _;
+use std::io::{Read as _, Write as _};
 use std::os::unix::fs::symlink;
 use std::path::Path;
+use std::process::{Command, Stdio};
 
 use tempfile::{TempDir, tempdir};
 
@@ -19,6 +20,10 @@ fn with_passphrases() -> TempDir {
         ("right", "correct horse bättery"),
         ("windows", "\u{feff}correct horse bättery\r\n"),
         ("wrong", "correct horse battery\n"),
+        ("decomposed", "correct horse ba\u{308}ttery\n"),
+        ("spaced", "correct horse bättery \n"),
+        ("mangled", "correct horse b\u{fffd}ry\n"),
+        ("empty", "\n"),
         ("short", "eleven char\n"),
         ("lines", "correct horse\nbattery staple\n"),
     ] {
@@ -126,4 +131,73 @@ fn a_key_without_a_passphrase_may_have_any_comment_and_come_from_a_pipe() {
     let mut rotate = command(dir, "keys rotate --identity piped --keys a/keys");
     let output = rotate.stdin(reader).output().unwrap();
     assert!(output.status.success(), "{output:?}");
+}
+
+/// Runs a command at a terminal, and types this line at each prompt. Returns whether it succeeded, and what it showed.
+fn typing(dir: &Path, words: &str, line: &[u8]) -> (bool, String) {
+    let whole = format!("'{}' {words}", env!("CARGO_BIN_EXE_lanternway"));
+    let mut script = Command::new("script");
+    script.args(["-qec", &whole, "/dev/null"]).current_dir(dir);
+    let piped = script.stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut child = piped.spawn().unwrap();
+    let (mut keys, mut shown) = (child.stdin.take().unwrap(), Vec::new());
+    for byte in std::io::BufReader::new(child.stdout.take().unwrap()).bytes() {
+        shown.push(byte.unwrap());
+        let prompts = ["New passphrase: ", "again: ", ".key: "];
+        if prompts.iter().any(|it| shown.ends_with(it.as_bytes())) {
+            let _ = keys.write_all(&[line, b"\r"].concat());
+        }
+    }
+    let shown = String::from_utf8_lossy(&shown).into_owned();
+    (child.wait().unwrap().success(), shown)
+}
+
+#[test]
+fn a_new_passphrase_is_read_exactly_or_refused() {
+    let folder = with_passphrases();
+    let (dir, protect) = (folder.path(), format!("{} --protect", init("a")));
+    for (line, cause) in [
+        (&b"correct horse b\xe4ttery"[..], "isn't UTF-8"),
+        (b"correct horse batter\xe9", "isn't UTF-8"),
+        (b"correct horse\tbattery", "control characters"),
+        (b"correct horse battey\x1b[Dr", "control characters"),
+    ] {
+        let (is_made, shown) = typing(dir, &protect, line);
+        assert!(!is_made && shown.contains(cause), "{shown}");
+    }
+    for (file, cause) in [
+        ("spaced", "a space"),
+        ("mangled", "U+FFFD"),
+        ("empty", "is empty"),
+    ] {
+        fail(
+            dir,
+            &format!("{} --passphrase-file {file}", init("a")),
+            1,
+            cause,
+        );
+    }
+    let (is_made, shown) = typing(
+        dir,
+        &protect,
+        "correct horse bö\x7fa\u{308}ttery".as_bytes(),
+    );
+    assert!(is_made && !shown.contains("horse"), "{shown}");
+    succeed(dir, &prove(PLAIN, "right"));
+}
+
+/// Release 0.6 made both: one from a file with a decomposed accent, and one at a terminal that sent Latin-1.
+#[test]
+fn a_key_that_was_protected_under_another_spelling_still_opens() {
+    let folder = with_passphrases();
+    let dir = folder.path();
+    let store = |text: &str| fs::write(dir.join("stored.key"), text).unwrap();
+    let open = "keys prove --identity stored.key --keys";
+    store(include_str!("../fixtures/protected-identity.key"));
+    succeed(dir, &format!("{open} one --passphrase-file decomposed"));
+    store(include_str!("../fixtures/protected-decomposed.key"));
+    succeed(dir, &format!("{open} two --passphrase-file right"));
+    store(include_str!("../fixtures/protected-in-latin-1.key"));
+    let (opens, shown) = typing(dir, &format!("{open} three"), b"correct horse b\xe4ttery");
+    assert!(opens && shown.contains("set another"), "{shown}");
 }

@@ -386,7 +386,12 @@ fn a_revocation_that_misses_is_reported_and_then_works_without_its_authority() {
     });
     fs::write(net.dir().join("current"), current.text()).unwrap();
 
+    // It then knows a key, though not the one in use.
     forget_serials(&all[0]);
+    succeed(
+        net.dir(),
+        "keys rotate --identity authority1/identity.key --keys unused",
+    );
     certify_afresh(&net, "revoke", "signing_file", &all[0]);
     await_missed_revocation(&all[0]);
 
