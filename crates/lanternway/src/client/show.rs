@@ -1,6 +1,7 @@
 //! `show`: one document, or what changed between two.
 
 mod named;
+mod pairs;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -198,17 +199,29 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
 
 fn compare_entries<'a>(old: &'a Shown, new: &'a Shown) -> Entries<'a> {
     let with_annex = old.whole.is_some() && new.whole.is_some();
-    let mut gone: BTreeMap<_, _> = old.rows(with_annex).map(|row| (row.id, row)).collect();
+    let [before, after] = [old, new].map(|it| Vec::from_iter(it.rows(with_annex)));
+    let former_ids = pairs::former_ids(&before, &after);
+    let mut gone: BTreeMap<_, _> = before.into_iter().map(|row| (row.id, row)).collect();
     let mut entries = Entries::default();
-    for row in new.rows(with_annex) {
-        match gone.remove(&row.id) {
-            None => entries.added.push(row),
-            Some(before) if before == row => {}
-            Some(before) => entries.changed.push(Changed {
+    for row in after {
+        let Some(before) = former_ids.get(&row.id).and_then(|id| gone.remove(id)) else {
+            entries.added.push(row);
+            continue;
+        };
+        // A stand-in id that has only shifted is no change, nor is a family that is named by one.
+        let mut alike = row.clone();
+        alike.id = before.id;
+        if before.family.is_some()
+            && row.family.and_then(|it| former_ids.get(&it).copied()) == before.family
+        {
+            alike.family = before.family;
+        }
+        if before != alike {
+            entries.changed.push(Changed {
                 nickname: row.nickname,
                 id: row.id,
-                fields: changes(&before, &row),
-            }),
+                fields: changes(&before, &alike),
+            });
         }
     }
     entries.removed = gone.into_values().collect();

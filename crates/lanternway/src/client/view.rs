@@ -52,20 +52,20 @@ pub struct Header<'a> {
 }
 
 /// A relay or a cache. Without the annex, the fields that only it has are null.
-#[derive(PartialEq, Serialize)]
+#[derive(Clone, PartialEq, Serialize)]
 pub struct Row<'a> {
     role: Role,
     pub nickname: Option<Nickname>,
     pub id: Fingerprint,
     identity: Option<PublicKey>,
     onion_key: PublicKey,
-    ipv4: Option<SocketAddrV4>,
-    ipv6: Option<SocketAddrV6>,
+    pub ipv4: Option<SocketAddrV4>,
+    pub ipv6: Option<SocketAddrV6>,
     flags: Vec<&'static str>,
     weight: u32,
     version: &'a Word,
     policy: &'a ExitPolicy,
-    family: Option<Fingerprint>,
+    pub family: Option<Fingerprint>,
     capabilities: Vec<&'a str>,
     second_key: Option<PublicKey>,
     family_key: Option<PublicKey>,

@@ -206,3 +206,34 @@ fn a_key_that_has_since_expired_or_been_revoked_proves_nothing_against_its_owner
     let found = succeed(dir, &format!("{AUDIT} --from {} a", server.url));
     assert_eq!(found["doubtful"], json!(["authority3", "authority4"]));
 }
+
+#[test]
+fn show_pairs_the_relays_of_two_maps_by_address_though_their_ranks_shift() {
+    let (sides, family) = (Side::both(), testing::key("family", 0).public());
+    let (folder, net) = (folder(&sides), &sides[0].0);
+    for (name, period, numbers) in [("a", 1, vec![2, 3, 4, 6]), ("b", 2, vec![1, 2, 3, 4])] {
+        let entries = numbers.into_iter().map(|number| {
+            let mut entry = testing::entry(number);
+            entry.profile.ipv4 = None;
+            entry.profile.ipv6 = format!("[2001:db8::{number}]:443").parse().ok();
+            entry.profile.family = (number == 3 || number == 4).then_some(family);
+            entry.weight = if number == 2 { period } else { 10 * number };
+            entry
+        });
+        let mut body = net.body(Period(period.into()), None, entries.collect());
+        body.commit_to_parts();
+        let map = net.sign(body).lean().to_map().unwrap();
+        fs::write(folder.path().join(name), map.to_text()).unwrap();
+    }
+    let shown = succeed(folder.path(), "show a b");
+    assert_eq!(
+        shown["counts"],
+        json!({ "added": 1, "removed": 1, "changed": 1 })
+    );
+    assert_eq!(shown["added"][0]["ipv6"], "[2001:db8::1]:443");
+    assert_eq!(shown["removed"][0]["ipv6"], "[2001:db8::6]:443");
+    assert_eq!(
+        shown["changed"][0]["fields"],
+        json!({ "weight": { "old": 1, "new": 2 } })
+    );
+}
