@@ -4,7 +4,7 @@ use std::{fmt, ops::Deref};
 
 use lanternway_format::{
     Digest, Endorsement, EndorsementError, Epoch, Network, Period, Purpose, Revoked, Seat, Signer,
-    Statement, Trust,
+    Statement, Timestamp, Trust,
 };
 use serde::{Deserialize, Serialize};
 
@@ -316,6 +316,41 @@ impl Equivocation {
         trust.check(first.claim.epoch, Revoked::Ignored, signed)?;
         Ok(first.seat())
     }
+
+    /// Why it may not convict the owner of its keys, as far as `trust` knows at this time.
+    pub fn doubt(&self, trust: &Trust, now: Timestamp) -> Option<Doubt> {
+        let Claim { epoch, period, .. } = self.first.claim;
+        let accused = trust.committee_at(epoch)?.member(self.first.seat())?;
+        let keys = [self.first, self.second].map(|it| it.endorsement.certificate);
+        let is_revoked =
+            |when| (keys.iter()).any(|key| trust.is_revoked(&accused.identity, key, when));
+        // The chain grows by at most one list a period, so it had come so far by then.
+        let height =
+            (trust.newest_height()).before(trust.newest_period().0.saturating_sub(period.0));
+        if trust.network().is_void(period) {
+            Some(Doubt::Void)
+        } else if is_revoked(Revoked::BeforeBatch(height)) {
+            Some(Doubt::Revoked)
+        } else if is_revoked(Revoked::ByNow) || keys.iter().any(|key| key.until <= now.as_secs()) {
+            Some(Doubt::Lapsed)
+        } else {
+            None
+        }
+    }
+}
+
+/// Why two signed claims that contradict each other may be no fault of the authority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Doubt {
+    /// Authorities forget what they signed for void periods.
+    #[error("its period is void")]
+    Void,
+    /// The lists had recorded that before the claims' period.
+    #[error("its signing key had been revoked before its period, so a thief may have made it")]
+    Revoked,
+    /// A signature doesn't show when it was made. So it convicts only if somebody honest saw it before that.
+    #[error("its signing key has expired or been revoked, so a thief may have made it since")]
+    Lapsed,
 }
 
 /// Why two claims prove nothing.

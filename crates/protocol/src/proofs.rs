@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use lanternway_format::{Digest, Period, PublicKey};
 
 use crate::{
-    Equivocation, Event, Message, Stored,
+    Doubt, Equivocation, Event, Message, Signed, Stored,
     context::Context,
     effects::Effects,
     offence::Offence,
@@ -21,10 +21,21 @@ pub(crate) struct Proofs {
 }
 
 impl Proofs {
-    pub fn restore(effects: &mut Effects, stored: &Stored) -> Result<Self, StartError> {
+    pub fn restore(
+        cx: &Context,
+        effects: &mut Effects,
+        stored: &Stored,
+    ) -> Result<Self, StartError> {
         let mut proofs = Self::default();
         for (_, (accused, proof)) in records::read_all::<(PublicKey, Equivocation)>(stored, PROOF)?
         {
+            // Its key counted when it came, unless release 0.6 took it.
+            if proof
+                .doubt(&cx.trust, cx.now.wall)
+                .is_some_and(|it| it != Doubt::Lapsed)
+            {
+                continue;
+            }
             proofs
                 .periods
                 .entry(accused)
@@ -56,6 +67,13 @@ impl Proofs {
         }
         // We pass it on and show it to anyone, so an unchecked one would let a liar frame a peer.
         proof.verify(&cx.trust)?;
+        // The sender may be honest, and not know of the revocation yet.
+        let is_distrusted = |it: &Signed| cx.is_key_revoked(&accused, &it.endorsement.certificate);
+        if proof.doubt(&cx.trust, cx.now.wall).is_some()
+            || [proof.first, proof.second].iter().any(is_distrusted)
+        {
+            return Ok(());
+        }
         periods.push(claim.period);
         effects.store(PROOF.of(Digest::of_value(&proof)), &(accused, &proof));
         effects.send_to(&cx.peers(), Message::Equivocation(Box::new(proof.clone())));

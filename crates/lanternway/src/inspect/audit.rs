@@ -50,8 +50,12 @@ pub enum Command {
         #[arg(value_name = "FILE")]
         lists: Vec<PathBuf>,
     },
-    /// Verify a proof that an authority signed two conflicting messages
-    #[command(after_help = "Example:\n  lanternway audit proof --network network.toml proof")]
+    /// Ask whether an authority has been caught signing two conflicting messages, or verify a proof of that
+    ///
+    /// Without a FILE, it fails if a sitting authority has been caught. With one, it succeeds if that convicts its signer.
+    #[command(
+        after_help = "Example:\n  lanternway audit proof --network network.toml\n  lanternway audit proof --network network.toml proof"
+    )]
     Proof(proofs::Options),
     /// Name the authorities that signed two lists for one period
     ///

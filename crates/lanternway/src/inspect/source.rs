@@ -3,6 +3,7 @@
 //! No source is trusted. One that gives something bad is named, and the next is asked.
 
 mod archived;
+mod voids;
 
 use std::{
     cell::{Cell, RefCell},
@@ -33,6 +34,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Split, table::printable};
 use archived::Pointers;
+pub use voids::{check_clock, check_voidings};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a server has to itself before the next is asked too.
@@ -118,23 +120,37 @@ impl Servers {
         }
     }
 
+    /// The newest document that any member of this committee gives.
+    pub async fn newest(&self, trust: &Trust, committee: &Committee) -> anyhow::Result<Document> {
+        newest_at(trust, self.of(committee)).await
+    }
+
     /// What the fallbacks' newest document says of the committee.
     pub async fn trust_of_fallbacks(&self, network: Arc<Network>) -> anyhow::Result<Trust> {
         let mut source = Source::new(network, None, None);
-        source.meet(&self.fallbacks(&source.network)).await;
+        source.meet(&self.fallbacks(&source.network, None)).await;
         Ok(source.trust_at(&source.newest().await?))
     }
 
-    fn fallbacks(&self, network: &Network) -> Vec<Endpoint> {
-        let urls = network.fallbacks().iter().filter(|_| self.from.is_none());
-        urls.filter_map(|url| url.parse().ok()).collect()
+    /// Those of the network file, and those that this list adds.
+    fn fallbacks(&self, network: &Network, list: Option<&Document>) -> Vec<Endpoint> {
+        let all = network.fallbacks_with(list.map(|it| &**it.body()));
+        let asked = all.iter().filter(|_| self.from.is_none());
+        asked.filter_map(|(url, _)| url.parse().ok()).collect()
     }
 }
 
 /// The newest document that any member of the present committee gives.
 pub async fn newest_of_committee(trust: &Trust) -> anyhow::Result<Document> {
     let members = trust.committee().holders();
-    let servers = Vec::from_iter(members.filter_map(|member| member.url.parse().ok()));
+    newest_at(
+        trust,
+        Vec::from_iter(members.filter_map(|member| member.url.parse().ok())),
+    )
+    .await
+}
+
+async fn newest_at(trust: &Trust, servers: Vec<Endpoint>) -> anyhow::Result<Document> {
     let mut source = Source::new(trust.network().clone(), None, None);
     // The caller has little time, and the furthest may be liars that send slowly.
     source.patience = Duration::ZERO;
@@ -169,6 +185,13 @@ pub async fn small(server: &Endpoint, path: &str) -> anyhow::Result<Bytes> {
 impl Options {
     /// The source, and its newest document.
     pub async fn open(&self) -> anyhow::Result<(Source<'_>, Document)> {
+        let (source, newest) = self.open_at(None).await?;
+        source.check_network_file(&newest).await?;
+        Ok((source, newest))
+    }
+
+    /// The same for evidence that no voiding undoes, for which any network file will do.
+    pub async fn open_despite_voidings(&self) -> anyhow::Result<(Source<'_>, Document)> {
         self.open_at(None).await
     }
 
@@ -179,6 +202,7 @@ impl Options {
         if let Some(folder) = &self.saved {
             source.pointers.replace(Pointers::read(folder, audit)?);
         }
+        source.check_network_file(&newest).await?;
         Ok((source, newest))
     }
 
@@ -198,12 +222,13 @@ impl Options {
         }
         source.named = self.servers.from.as_ref();
         let mut servers = self.servers.of(source.network.founders());
-        servers.extend(self.servers.fallbacks(&source.network));
+        servers.extend(self.servers.fallbacks(&source.network, None));
         source.meet(&servers).await;
         let newest = source.newest().await?;
-        let mut successors = self.servers.of(source.trust_at(&newest).committee());
-        successors.retain(|server| !servers.contains(server));
-        source.meet(&successors).await;
+        let mut further = self.servers.of(source.trust_at(&newest).committee());
+        further.extend(self.servers.fallbacks(&source.network, Some(&newest)));
+        further.retain(|server| !servers.contains(server));
+        source.meet(&further).await;
         Ok((source, newest))
     }
 }
@@ -356,6 +381,9 @@ impl<'a> Source<'a> {
                 named.period
             )));
         }
+        parent
+            .iter()
+            .try_for_each(|it| check_voidings(&self.network, it))?;
         Ok(parent)
     }
 

@@ -112,7 +112,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     let mut not_checked = Vec::from_iter(
         untested.map(|url| format!("the sealing key of {url}, which is down or busy")),
     );
-    not_checked.extend(add_all_proofs(&mut status, agreed, &accounts).await);
+    not_checked.extend(add_all_proofs(&options.servers, &mut status, agreed, &accounts).await);
     let report = Report {
         not_checked,
         wrong_sealing_keys,
@@ -127,14 +127,20 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
 
 /// A proof speaks for itself, so one holder is enough. One that can't be fetched counts only on the word of more
 /// members than can lie, even if it is in the account that is shown. Returns why any other wasn't checked.
-async fn add_all_proofs(status: &mut Status, agreed: &Account, accounts: &Accounts) -> Vec<String> {
+async fn add_all_proofs(
+    servers: &Servers,
+    status: &mut Status,
+    agreed: &Account,
+    accounts: &Accounts,
+) -> Vec<String> {
     let members =
         || (accounts.answered()).filter(|(server, _)| agreed.sitting_at(server).is_some());
     status.proofs.retain(|proof| {
         let accusers = members().filter(|(_, it)| has_like(&it.status, proof));
         accusers.count() > agreed.sitting.liars()
     });
-    let (convictions, faults) = proofs::collect(accounts, |it| !has_like(status, it)).await;
+    let (convictions, faults) =
+        proofs::collect(servers, accounts, |it| !has_like(status, it)).await;
     (status.proofs).extend(convictions.into_iter().map(|it| it.proof));
     status.alerts.retain(|it| !it.is_accusation());
     status.alerts.extend(status.accusations());

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Digest, Epoch, Handover, Period, Seat, VoidPeriods, binary};
+use lanternway_format::{Body, Digest, Epoch, Handover, Period, Seat, VoidPeriods, binary};
 use lanternway_monitor::{Alert, Level, Outlook, Peer, Proof, Reboot, Status};
 use lanternway_net::{system_time, wire};
 use lanternway_protocol::{Claim, Equivocation, Topic};
 use tempfile::TempDir;
 
-use crate::checks::not_checked;
+use crate::checks::{failed, not_checked};
 use crate::stand_in::{GONE, StandIn};
 use crate::support::{run, succeed};
 
@@ -149,6 +149,14 @@ impl Nine {
         Equivocation { first, second }
     }
 
+    /// Has a server give a list of period 5.
+    fn publish(&self, edit: impl FnOnce(&mut Body)) {
+        let mut body = self.net.body(Period(5), None, Vec::new());
+        edit(&mut body);
+        let list = self.net.trust().verify(self.net.sign_by(body, 1..9));
+        self.servers[1].serve_newest(&list.unwrap());
+    }
+
     fn status(&self) -> String {
         let outcome = run(self.folder.path(), STATUS);
         assert_eq!(outcome.code, Some(0), "{outcome:#?}");
@@ -250,13 +258,40 @@ fn a_proof_is_shown_though_only_one_holds_it_and_the_accused_names_a_replaced_ha
     nine.tell(7, &pending, 0, |it| it.proofs.push(listed(0)));
     let path = format!("{}{}", wire::PROOF_PREFIX, Digest::of_value(&proof));
     nine.servers[7].serve(&path, binary::seal(&proof));
+    nine.publish(|_| {});
 
     let text = nine.status();
     assert!(text.contains("critical: authority0 signed two"), "{text}");
     assert!(!text.contains("authority3 signed"), "{text}");
-    let audit = succeed(nine.folder.path(), PROOFS);
+    let audit = failed(nine.folder.path(), PROOFS, "authority0 signed conflicting");
     assert_eq!(audit["proofs"][0]["accused"], "authority0");
     assert_eq!(audit["unanswered"], serde_json::json!(["authority8"]));
+}
+
+#[test]
+fn a_proof_by_a_key_that_is_revoked_by_now_convicts_only_if_somebody_honest_took_it_in_time() {
+    let (nine, serial) = (Nine::new(), 2);
+    let proof = nine.two_votes(0);
+    let hold = |holders: usize| {
+        for seat in 0..9 {
+            let listed = Proof::of(&nine.net.trust(), &proof).filter(|_| seat >= 9 - holders);
+            nine.tell(seat, &[], 0, |it| it.proofs.extend(listed));
+            let path = format!("{}{}", wire::PROOF_PREFIX, Digest::of_value(&proof));
+            nine.servers[seat].serve(&path, binary::seal(&proof));
+        }
+    };
+    nine.publish(|body| {
+        body.keys[0].certificate =
+            testing::signer(&nine.net.identities[0], serial, serial).certificate;
+        (body.keys[0].revoked_below, body.keys[0].revoked_since) = (serial, body.height);
+    });
+    hold(2);
+    let audit = succeed(nine.folder.path(), PROOFS);
+    assert_eq!(audit["proofs"], serde_json::json!([]));
+    assert!(audit["faults"][1].as_str().unwrap().contains("revoked"));
+    assert!(!nine.status().contains("authority0 signed"));
+    hold(3);
+    failed(nine.folder.path(), PROOFS, "authority0 signed conflicting");
 }
 
 #[test]

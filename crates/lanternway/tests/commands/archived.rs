@@ -9,6 +9,7 @@ use lanternway_protocol::{Evidence, check_votes};
 use crate::checks::{failed, not_checked};
 use crate::saved::{PARENT, SAVED, Saved};
 use crate::support::succeed;
+use crate::votes::votes;
 
 #[test]
 fn a_period_of_a_year_ago_whose_keys_have_expired_is_audited_and_explained_offline() {
@@ -47,11 +48,21 @@ fn with_votes(lists: u64, held: impl Fn(u64) -> bool) -> (Saved, &'static str) {
     let (net, mut parent) = (&saved.net, None);
     let store = Store::open(&saved.dir().join("archive"), net.network.clone()).unwrap();
     for period in 1..=lists {
-        let list = net.sign(net.body(Period(period), parent.as_ref(), Vec::new()));
-        let list = parent.insert(list);
+        let evidence = votes(
+            net,
+            Period(period),
+            parent.as_ref(),
+            Flags::VALID,
+            |_, _| {},
+        );
+        let mut body = net.body(Period(period), parent.as_ref(), Vec::new());
+        body.votes = evidence.votes_digest();
+        let list = parent.insert(net.sign(body));
         store.add(list).unwrap();
         if held(period) {
-            store.add_votes(list.id(), b"votes").unwrap();
+            store
+                .add_votes(list.id(), &binary::seal(&evidence))
+                .unwrap();
         }
     }
     (saved, "audit chain --network network.toml --saved archive")
@@ -79,20 +90,37 @@ fn an_archive_whose_votes_are_gone_is_not_checked_unless_none_are_expected() {
 
 #[test]
 #[ignore = "long"]
-fn only_votes_that_parity_would_have_named_may_be_older_than_an_archive() {
+fn an_archive_that_lacks_its_oldest_votes_passes_only_if_its_keeper_says_so() {
     let (saved, line) = with_votes(40, |period| period > 3 && period < 40);
-    assert_eq!(succeed(saved.dir(), line)["votes_from"], 4);
-    succeed(saved.dir(), &format!("{line} --to 4"));
-    not_checked(
-        saved.dir(),
-        &format!("{line} --to 3"),
-        "the latest of period 3",
-    );
-
+    for options in ["", "--to 3", "--votes-from 3"] {
+        not_checked(
+            saved.dir(),
+            &format!("{line} {options}"),
+            "the latest of period 3",
+        );
+    }
+    for options in ["--to 4", "--votes-from 4"] {
+        assert_eq!(
+            succeed(saved.dir(), &format!("{line} {options}"))["votes_from"],
+            4
+        );
+    }
     let (saved, line) = with_votes(40, |period| period > 4 && period < 40);
     not_checked(saved.dir(), line, "the latest of period 4");
     let (saved, line) = with_votes(40, |period| period != 2);
     not_checked(saved.dir(), line, "the latest of period 2");
+}
+
+#[test]
+fn votes_that_cannot_be_read_now_are_not_called_damaged() {
+    let (saved, line) = with_votes(3, |_| true);
+    let files = std::fs::read_dir(saved.dir().join("archive/lists/0")).unwrap();
+    let mut files = files.map(|it| it.unwrap().path());
+    let file = files.find(|it| it.extension().unwrap() == "votes").unwrap();
+    std::fs::remove_file(&file).unwrap();
+    // A folder in its place gives a system error at each read.
+    std::fs::create_dir(&file).unwrap();
+    not_checked(saved.dir(), line, "can't be read");
 }
 
 #[test]

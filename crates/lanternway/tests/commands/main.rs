@@ -23,3 +23,6 @@ mod stand_in;
 mod support;
 mod usage;
 mod vacancies;
+mod verdicts;
+#[path = "../support/votes.rs"]
+mod votes;

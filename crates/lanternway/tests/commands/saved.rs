@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use lanternway_format::testing::{TestNetwork, expiring_signer};
 use lanternway_format::{
-    Body, Digest, Document, Epoch, Flags, Height, Period, UnverifiedDocument, binary,
+    Body, Digest, Document, Flags, Height, Period, UnverifiedDocument, binary,
 };
-use lanternway_merge::{Opinion, Settings, Vote};
 use lanternway_net::system_time;
-use lanternway_protocol::message::SignedVote;
-use lanternway_protocol::{Claim, Evidence};
+use lanternway_protocol::Evidence;
 use tempfile::TempDir;
+
+use crate::votes::votes;
 
 /// The period, and the height, of the document that is voted on.
 pub const PARENT: u64 = 100;
@@ -106,42 +106,8 @@ impl Saved {
 }
 
 fn unanimous(net: &TestNetwork, parent: &Document, flags: Flags, uploads: &[Digest]) -> Evidence {
-    let (period, entries) = (parent.period().next(), &parent.body().entries);
-    let opinion = Opinion {
-        known: Flags::all(),
-        set: flags,
-        ..Opinion::default()
-    };
-    let seats = net.network.founders().seats().zip(&net.signers);
-    let votes = seats.map(|(seat, signer)| {
-        let vote = Vote {
-            certificate: signer.certificate,
-            handover: None,
-            next_handover: None,
-            revocations: Vec::new(),
-            uploads: uploads.into(),
-            listed: vec![opinion; entries.len()],
-            newcomers: Vec::new(),
-            settings: Settings::default(),
-        };
-        let content = vote.encode(entries);
-        let claim = Claim {
-            topic: lanternway_protocol::Topic::Vote {
-                parent: parent.period(),
-            },
-            epoch: Epoch(0),
-            period,
-            subject: SignedVote::subject(seat, period, Some(parent.id()), &content),
-        };
-        SignedVote {
-            signed: claim.sign(&net.network, signer, seat),
-            parent: Some(parent.id()),
-            content: content.into(),
-        }
-    });
-    Evidence {
-        period,
-        votes: votes.collect(),
-        certificates: Vec::new(),
-    }
+    let period = parent.period().next();
+    votes(net, period, Some(parent), flags, |_, vote| {
+        vote.uploads = uploads.into()
+    })
 }

@@ -100,7 +100,7 @@ impl Authority {
             fetcher: Fetcher::default(),
             coded: Coded::default(),
             parts: Parts::default(),
-            proofs: Proofs::restore(&mut effects, &stored)?,
+            proofs: Proofs::restore(&cx, &mut effects, &stored)?,
             peers: BTreeMap::new(),
             nonces,
             cx,

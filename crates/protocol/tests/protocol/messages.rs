@@ -255,9 +255,8 @@ pub fn a_proof_needs_one_seats_two_answers_to_one_question() {
 }
 
 #[test]
-fn a_proof_needs_both_signatures_and_holds_against_a_revoked_key() {
+fn a_proof_needs_both_signatures_and_outlasts_its_key_but_a_revoked_key_makes_no_new_one() {
     let mut rig = Rig::new();
-    rig.publish_revocation(8);
     let (good, mut forged) = (proof(&rig, START), proof(&rig, START));
     forged.second.claim.subject = digest(3);
     assert_eq!(
@@ -265,6 +264,15 @@ fn a_proof_needs_both_signatures_and_holds_against_a_revoked_key() {
         Err(EquivocationError::Signature(EndorsementError::Bad(name(8))).into())
     );
     assert_eq!(rig.hear(1, Message::Equivocation(good.into())), Ok(()));
+    assert_eq!(proofs(&rig), 1);
+
+    rig.publish_revocation(8);
+    // A thief can name any period.
+    for period in [START - 1, START + 20] {
+        let message = Message::Equivocation(proof(&rig, period).into());
+        assert_eq!(rig.hear(1, message), Ok(()));
+    }
+    rig.restart();
     assert_eq!(proofs(&rig), 1);
 }
 

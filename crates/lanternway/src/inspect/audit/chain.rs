@@ -26,7 +26,7 @@ pub struct Reach {
     /// Go back to this period, and pass only if that can be done; by default, as far as is kept
     #[arg(long, value_name = "N")]
     to: Option<u64>,
-    /// In an archive's folder, expect votes only from this period on; by default, from `--to`, or from the oldest that it has
+    /// In an archive's folder, expect votes only from this period on; by default, for every list that is checked
     #[arg(long, value_name = "N")]
     votes_from: Option<u64>,
 }
@@ -46,19 +46,24 @@ pub async fn run(options: &source::Options, reach: &Reach, output: &Output) -> a
         to.is_none_or(|to| to <= newest),
         "the newest document is of period {newest}, which is earlier than was asked for"
     );
-    let (mut walked, mut votes, mut gaps, mut holes) =
-        (Walked::new(), Votes::default(), Vec::new(), Vec::new());
+    let (mut walked, mut votes, mut gaps, mut holes) = (
+        Walked::new(),
+        Votes::expected_from(reach.votes_from.or(reach.to)),
+        Vec::new(),
+        Vec::new(),
+    );
     loop {
         let named = oldest.body().parent;
         walked.insert(oldest.period(), (oldest.id(), named));
-        votes.look_for(&source, &oldest)?;
         let Some(named) = named.filter(|_| Some(oldest.period()) > to) else {
+            votes.look_for(&source, &oldest, None)?;
             break;
         };
         let parent = match source.parent(&oldest).await {
             Err(fork) if fork.is::<NoPass>() => return Err(found(fork)),
             parent => parent?,
         };
+        votes.look_for(&source, &oldest, parent.as_ref())?;
         let Some(parent) = parent else {
             let earlier = source.earlier(named.period.min(oldest.period())).await?;
             let Some(earlier) = earlier.filter(|_| !source.network.is_void(named.period)) else {
@@ -82,6 +87,7 @@ pub async fn run(options: &source::Options, reach: &Reach, output: &Output) -> a
     rivals.map_err(|finding| found(finding.into()))?;
     let documents = walked.len();
     if !holes.is_empty() {
+        source.ensure_readable()?;
         save()?;
         bail!(
             "the archive lacks the lists of periods {}, so its {documents} others, which hold, can't be shown to form one chain",
@@ -106,16 +112,18 @@ pub async fn run(options: &source::Options, reach: &Reach, output: &Output) -> a
         )));
     }
     if let Some(period) = source.latest_loss()?.filter(|it| Some(*it) >= to) {
+        source.ensure_readable()?;
         bail!(NoPass::Failed(format!(
             "the archive has lost files, the latest of period {period}; `lanternway archive` makes them again if it can"
         )));
     }
+    source.ensure_readable()?;
     // A single document shows no link, so it is a chain only for one who asked for no more.
     ensure!(
         unseen.is_none() || to.is_none() && documents > 1,
         "the chain holds back to period {oldest}, whose parent is not to be had"
     );
-    let votes_from = votes.held_from(reach.votes_from.or(reach.to).map(Period));
+    let votes_from = votes.held_from();
     if votes_from.is_ok() {
         save()?;
     }
@@ -177,6 +185,8 @@ async fn check_rivals(
             && let Some((next, (_, named))) = walked.range(period..).next()
             && !named.is_some_and(|it| it == parent || it.period > parent.period)
         {
+            source::check_voidings(&source.network, &list)?;
+            source::check_clock(&source.network, &source.document(*next).await?)?;
             return Ok(Err(NoPass::Failed(format!(
                 "the network has had two chains: the list of period {} was final, and that of period {next} doesn't build on it",
                 parent.period

@@ -1,18 +1,19 @@
 //! `audit log`: checks the log and the authorities' checkpoints, and says what the log makes of some lists.
 
+mod checkpoints;
+
 use std::{
     fmt,
     path::{Path, PathBuf},
     time::Instant,
 };
 
-use anyhow::{Context, ensure};
-use futures_util::future::join_all;
+use anyhow::Context;
 use lanternway_files::config;
-use lanternway_format::{Body, Document, DocumentId, Height, Log, Member, Seat, Trust};
-use lanternway_log::{Bundle, FalseLeaves, Leaves, Origin, Verdict};
+use lanternway_format::{Body, DocumentId, Height, Trust};
+use lanternway_log::{Bundle, FalseLeaves, Leaves, Verdict};
 use lanternway_monitor::{Check, NoPass};
-use lanternway_net::{Endpoint, system_time, wire};
+use lanternway_net::{Endpoint, wire};
 use serde::Serialize;
 use serde_json::json;
 
@@ -24,6 +25,7 @@ use crate::{
     },
     output::Output,
 };
+use checkpoints::{Checkpoint, Finding, Gathered, most_leaves};
 
 const AUDIT: &str = "log";
 /// In a saved folder.
@@ -40,45 +42,6 @@ struct Held<'a> {
     verdict: Verdict,
 }
 
-/// A [`Checkpoint`] that is yet to be compared with the log.
-struct Note {
-    authority: String,
-    key: Option<String>,
-    signed: anyhow::Result<(Log, String)>,
-}
-
-#[derive(Serialize)]
-struct Checkpoint {
-    authority: String,
-    /// What a witness is given.
-    key: Option<String>,
-    #[serde(flatten)]
-    finding: Finding,
-}
-
-#[derive(Serialize)]
-#[serde(tag = "finding", rename_all = "lowercase")]
-enum Finding {
-    Agrees {
-        size: u64,
-    },
-    Ahead {
-        size: u64,
-    },
-    /// With the signed note, which is the proof.
-    Contradicts {
-        note: String,
-    },
-    /// It has more leaves than the periods since the newest list can have added.
-    Overlong {
-        size: u64,
-        note: String,
-    },
-    Missing {
-        cause: String,
-    },
-}
-
 pub async fn run(
     options: &source::Options,
     files: &[PathBuf],
@@ -86,13 +49,22 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let start = Instant::now();
     let (mut source, mut newest) = options.open_for(AUDIT).await?;
-    let only = (options.servers.from).as_ref();
-    let notes = notes(&source, only, &newest).await;
-    let most_leaves = most_leaves(&source, &newest, start);
+    let gathered = match source.saved {
+        Some(folder) => Gathered::read(folder)?,
+        None => Gathered::ask(&source, options.servers.from.as_ref(), &newest, start).await,
+    };
     // A list may have come out meanwhile. No honest checkpoint is longer than the log of one that is fetched after it.
+    let most_leaves = match source.saved {
+        Some(_) => most_leaves(&source, &newest, start).max(gathered.most_leaves),
+        None => gathered.most_leaves,
+    };
     let newer = newest.body().final_leaves() + 1..=most_leaves;
-    let mut heads = notes.iter().flat_map(|it| &it.signed);
-    if heads.any(|(head, _)| newer.contains(&head.size)) {
+    if source.saved.is_none()
+        && gathered
+            .open(&source, &newest)
+            .iter()
+            .any(|it| it.size().is_some_and(|size| newer.contains(&size)))
+    {
         let again = options.open_for(AUDIT).await?;
         if again.1.body().log_start() == newest.body().log_start() {
             (source, newest) = again;
@@ -102,19 +74,15 @@ pub async fn run(
     let mut leaves = find_leaves(&source, newest.body(), &mut faults).await?;
     if let Some(folder) = source.save {
         config::write_atomically(&folder.join(LEAVES_FILE), leaves.text().as_bytes())?;
+        gathered.write(folder)?;
     }
     source.save_start(AUDIT, newest.period())?;
     leaves.truncate(newest.body().final_leaves());
-    let lists = files
-        .iter()
-        .map(|file| judge(&source, newest.body(), &leaves, file));
+    let lists = files.iter().map(|file| judge(&source, &leaves, file));
     let lists = lists.collect::<anyhow::Result<Vec<_>>>()?;
-    let compare = |note: Note| note.compare(&leaves, most_leaves);
-    let checkpoints = Vec::from_iter(notes.into_iter().map(compare));
-    let agrees = |it: &&Checkpoint| matches!(it.finding, Finding::Agrees { .. });
-    let agreeing = checkpoints.iter().filter(agrees).count();
-    let has_witnesses = checkpoints.is_empty()
-        || (options.servers).are_enough(agreeing, source.trust_at(&newest).committee());
+    let notes = gathered.open(&source, &newest).into_iter();
+    let checkpoints = Vec::from_iter(notes.map(|it| it.compare(&leaves, most_leaves)));
+    let witnessed = gathered.witness(&checkpoints, source.trust_at(&newest).committee());
 
     let (head, period) = (leaves.head(), newest.period());
     let mut text = format!("Period {period} commits to {} final lists", head.size);
@@ -131,10 +99,10 @@ pub async fn run(
         "period": period, "first_height": leaves.first(), "size": head.size, "root": head.root,
         "from": from, "to": to, "checkpoints": checkpoints, "lists": lists, "faults": faults,
     });
-    output.conclude(&object, text, check(&lists, &checkpoints, has_witnesses))
+    output.conclude(&object, text, check(&lists, &checkpoints, witnessed))
 }
 
-fn check(lists: &[Held], checkpoints: &[Checkpoint], has_witnesses: bool) -> Check {
+fn check(lists: &[Held], checkpoints: &[Checkpoint], witnessed: Check) -> Check {
     let any_list = |is: fn(&Verdict) -> bool| lists.iter().any(|it| is(&it.verdict));
     let any_checkpoint = |is: fn(&Finding) -> bool| checkpoints.iter().any(|it| is(&it.finding));
     Err(
@@ -154,31 +122,16 @@ fn check(lists: &[Held], checkpoints: &[Checkpoint], has_witnesses: bool) -> Che
             NoPass::not_checked("a list isn't final yet; ask again once the next is out")
         } else if any_list(|it| matches!(it, Verdict::Earlier)) {
             NoPass::not_checked("a list is from before the log began")
-        } else if !has_witnesses {
-            NoPass::not_checked(
-                "too few authorities gave a checkpoint that could be compared with the log",
-            )
         } else {
-            return Ok(());
+            return witnessed;
         },
     )
 }
 
 /// Anyone can make up a list that the log lacks, so only a signed one gets a verdict.
-fn judge<'a>(
-    source: &Source<'_>,
-    newest: &Body,
-    leaves: &Leaves,
-    file: &'a Path,
-) -> anyhow::Result<Held<'a>> {
+fn judge<'a>(source: &Source<'_>, leaves: &Leaves, file: &'a Path) -> anyhow::Result<Held<'a>> {
     let list = Trust::new(source.network.clone()).verify(read_document(file)?);
     let id = list.with_context(|| file.display().to_string())?.id();
-    ensure!(
-        !(newest.voidings.0.keys()).any(|void| (void.first..=void.last).contains(&id.period)),
-        "{}: the newest list says that period {} is void, and this network file doesn't. Get the new network file",
-        file.display(),
-        id.period
-    );
     let verdict = leaves.verdict(id);
     Ok(Held { file, id, verdict })
 }
@@ -253,98 +206,6 @@ async fn latest_ancestors(
         }
     }
     Ok(found)
-}
-
-/// The most leaves that the log can have by now. An audit that began at `start` counts on from the newest list, in
-/// case this machine's clock is behind.
-fn most_leaves(source: &Source<'_>, newest: &Document, start: Instant) -> u64 {
-    let schedule = source.network.schedule();
-    let by_clock = (schedule.round_at(system_time()).0).saturating_sub(newest.period().0);
-    let by_audit = start.elapsed().div_duration_f64(schedule.length).ceil() as u64;
-    newest.body().log.map_or(0, |it| it.size) + by_clock.max(by_audit) + 1
-}
-
-/// Of all members. But none is asked offline, and no other than `only`.
-async fn notes(source: &Source<'_>, only: Option<&Endpoint>, newest: &Document) -> Vec<Note> {
-    let Some(first) = newest.body().log_start() else {
-        return Vec::new();
-    };
-    let (trust, keys) = (source.trust_at(newest), &newest.body().checkpoint_keys());
-    let ask = |(seat, member): (Seat, &Member)| {
-        let server = member
-            .url
-            .parse()
-            .ok()
-            .filter(|it| source.saved.is_none() && only.is_none_or(|only| only == it))?;
-        let mut origin = Origin::new(&source.network, &member.identity, first);
-        let (authority, key) = (member.name.to_string(), keys.get(&seat));
-        Some(async move {
-            let signed = async {
-                ensure!(source.has_answered(&server), "it didn't answer");
-                let key = key.context("the annex lists no key of its yet")?;
-                let note = source::small(&server, &wire::log_path(first, wire::CHECKPOINT)).await?;
-                if origin.for_later_key(key).open(&note, key).is_ok() {
-                    origin = origin.for_later_key(key);
-                }
-                Ok((
-                    origin.open(&note, key)?,
-                    String::from_utf8_lossy(&note).into(),
-                ))
-            };
-            Note {
-                signed: signed.await,
-                key: key.map(|key| origin.verifier_key(key)),
-                authority,
-            }
-        })
-    };
-    let committee = trust.committee();
-    join_all(
-        committee
-            .held_seats()
-            .zip(committee.holders())
-            .filter_map(ask),
-    )
-    .await
-}
-
-impl Note {
-    fn compare(self, leaves: &Leaves, most_leaves: u64) -> Checkpoint {
-        let finding = match self.signed {
-            Ok((head, note)) => match head.size {
-                size if size > most_leaves => Finding::Overlong { size, note },
-                size if size > leaves.size() => Finding::Ahead { size },
-                size if leaves.extends(head) => Finding::Agrees { size },
-                _ => Finding::Contradicts { note },
-            },
-            Err(error) => Finding::Missing {
-                cause: printable(format_args!("{error:#}")),
-            },
-        };
-        Checkpoint {
-            authority: self.authority,
-            key: self.key,
-            finding,
-        }
-    }
-}
-
-impl fmt::Display for Checkpoint {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: ", self.authority)?;
-        match &self.finding {
-            Finding::Agrees { size } => write!(f, "its checkpoint of {size} lists agrees"),
-            Finding::Ahead { size } => {
-                write!(f, "its checkpoint of {size} lists is too new to check")
-            }
-            Finding::Contradicts { .. } => write!(f, "its checkpoint CONTRADICTS the log"),
-            Finding::Overlong { size, .. } => write!(
-                f,
-                "its checkpoint of {size} lists is LONGER than the log can be"
-            ),
-            Finding::Missing { cause } => write!(f, "no checkpoint: {cause}"),
-        }
-    }
 }
 
 impl fmt::Display for Held<'_> {

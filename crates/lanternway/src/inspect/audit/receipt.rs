@@ -112,6 +112,8 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
             return output.conclude(&object("pending", None, None), text, check);
         }
     };
+    source::check_voidings(&source.network, &due)?;
+    source::check_clock(&source.network, &due)?;
     verify(&due)?;
     save()?;
     let period = due.period();
@@ -163,14 +165,6 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
     }
     if let Some(lacking) = unseen {
         bail!(too_old(lacking));
-    }
-    for void in due.body().voidings.0.keys() {
-        ensure!(
-            is_voided || !(void.first..=void.last.next()).contains(&from),
-            "the receipt can't be judged: the document of period {period} says that periods {} to {} are void, and this network file doesn't. Get the new network file",
-            void.first,
-            void.last
-        );
     }
     ensure!(
         due.body().parent.is_some() || receipt.batch.height == Height::ZERO || period == from,

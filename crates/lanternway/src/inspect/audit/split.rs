@@ -34,7 +34,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     let (twin, trust) = match &options.twin {
         Some(path) => (read(path)?, None),
         None => {
-            let (source, newest) = options.source.open().await?;
+            let (source, newest) = options.source.open_despite_voidings().await?;
             (
                 source.twin(list.id(), source::DOCUMENT).await?,
                 Some(source.trust_at(&newest)),

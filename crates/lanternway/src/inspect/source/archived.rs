@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use lanternway_archive::{PERIOD_PREFIX, SUMMARY_PATH};
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{Digest, DocumentId, Period};
@@ -112,6 +112,14 @@ impl Source<'_> {
     /// The latest period of which an archive's folder shows that it has lost a file.
     pub fn latest_loss(&self) -> Result<Option<Period>, FileError> {
         (self.archive.as_ref()).map_or(Ok(None), |it| Ok(it.losses()?.pop_last()))
+    }
+
+    /// A file that can't be read now may be there, so its lack is no finding.
+    pub fn ensure_readable(&self) -> anyhow::Result<()> {
+        match self.archive.as_ref().and_then(|it| it.unreadable()) {
+            Some(path) => bail!("{} can't be read", path.display()),
+            None => Ok(()),
+        }
     }
 
     /// Notes how far back the audit has come, and returns how far the saved one came.

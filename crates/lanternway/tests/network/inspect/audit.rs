@@ -6,6 +6,7 @@ use lanternway_protocol::{Action, Claim, Equivocation, Input, Message, Node, Now
 use tokio_util::sync::CancellationToken;
 
 use super::{NETWORK, assert_has, await_alert, get, items, move_authority5};
+use crate::checks::failed;
 use crate::net::{Net, await_some};
 use crate::support::{fail, run, succeed};
 
@@ -225,6 +226,7 @@ fn a_proof_of_equivocation_is_served_and_verified_and_a_false_one_is_refused() {
         &run(net.dir(), &audit).stdout,
         "No authority that answered holds",
     );
+    net.await_document(&all[0], "a list", |_| true);
     let Equivocation { first, second } = two_votes_of_authority7(&net);
 
     let mut framed = second;
@@ -247,7 +249,8 @@ fn a_proof_of_equivocation_is_served_and_verified_and_a_false_one_is_refused() {
 
     let stop = tell_authority9(&mut net, proof);
     await_alert(&net, &all[8], "authority7 signed two conflicting messages");
-    assert_eq!(succeed(net.dir(), &audit)["proofs"], convictions);
+    let found = failed(net.dir(), &audit, "authority7 signed conflicting");
+    assert_eq!(found["proofs"], convictions);
     let link = format!(
         "href=\"/v1/proof/{}\"",
         convictions[0]["id"].as_str().unwrap()

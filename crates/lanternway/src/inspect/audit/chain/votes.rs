@@ -1,7 +1,6 @@
 //! The votes behind a chain: which of them an archive's folder has, and saving them.
 
 use anyhow::bail;
-use lanternway_archive::WAITING_LISTS;
 use lanternway_files::config::FileError;
 use lanternway_format::{Document, Period};
 use lanternway_monitor::{Check, NoPass};
@@ -9,45 +8,65 @@ use lanternway_protocol::check_votes;
 
 use crate::inspect::source::Source;
 
-#[derive(Default)]
 pub struct Votes {
     pub saved: u64,
+    /// No votes may be lacking from this period on. An archive that began late never had its oldest lists', but only
+    /// its keeper can tell that from a loss.
+    expected_from: Period,
     /// Whether an archive's folder has the votes of each list that it should, the newest first.
     held: Vec<(Period, bool)>,
 }
 
 impl Votes {
-    /// Call it for each list, from the newest back.
-    pub fn look_for(&mut self, source: &Source<'_>, list: &Document) -> anyhow::Result<()> {
+    pub fn expected_from(period: Option<u64>) -> Self {
+        Self {
+            saved: 0,
+            expected_from: Period(period.unwrap_or(0)),
+            held: Vec::new(),
+        }
+    }
+
+    /// Call it for each list, from the newest back, with its `parent` if that is at hand.
+    pub fn look_for(
+        &mut self,
+        source: &Source<'_>,
+        list: &Document,
+        parent: Option<&Document>,
+    ) -> anyhow::Result<()> {
         let (Some(archive), id) = (&source.archive, list.id()) else {
             return Ok(());
         };
-        if archive.has_damaged_votes(id) {
+        let (period, catalog) = (id.period, archive.catalog());
+        let votes = catalog.has_votes(id).then(|| archive.votes(id)).flatten();
+        if votes.is_none() && archive.has_damaged_votes(id) {
+            source.ensure_readable()?;
             bail!(NoPass::Failed(format!(
-                "the archive's votes of period {} are damaged; `lanternway archive` makes them again if it can",
-                id.period
+                "the archive's votes of period {period} are damaged; `lanternway archive` makes them again if it can"
             )));
         }
-        let catalog = archive.catalog();
-        let is_held = catalog.has_votes(id);
-        // The newest list's votes have until the next list, and none are kept behind a list whose parent is missing.
-        if is_held || Some(id) != catalog.newest() && !catalog.lacks_parent(id) {
-            self.held.push((id.period, is_held));
+        // Votes are differences from the parent, so none are kept, and none can be checked, without it.
+        let parent = (parent.cloned()).or_else(|| archive.list(catalog.parent(id)?));
+        if parent.is_none() && list.body().parent.is_some() {
+            return Ok(());
+        }
+        let checked = votes.map(|it| check_votes(&source.network, &it, list, parent.as_ref()));
+        match checked {
+            Some(Err(cause)) if period >= self.expected_from => bail!(NoPass::Failed(format!(
+                "the archive's votes of period {period} are not whole: {cause}; `lanternway archive` fetches them again if it can"
+            ))),
+            // The newest list's votes have until the next list.
+            None if Some(id) == catalog.newest() => {}
+            checked => self
+                .held
+                .push((period, checked.is_some_and(|it| it.is_ok()))),
         }
         Ok(())
     }
 
-    /// The period from which all votes are held, if any are. None may be missing from the `asked` period on.
-    ///
-    /// By default the oldest lists may lack theirs, which an archive that began late never got. But not the latest:
-    /// no parity names those yet, so nothing else would show that they were removed.
-    pub fn held_from(&self, asked: Option<Period>) -> Check<Option<Period>> {
-        let expected = match asked {
-            Some(asked) => self.held.partition_point(|(period, _)| *period >= asked),
-            None => (self.held.iter().rposition(|(_, is_held)| *is_held))
-                .map_or(WAITING_LISTS, |oldest| WAITING_LISTS.max(oldest)),
-        };
-        let lacking = self.held.iter().take(expected).filter(|it| !it.1);
+    /// The period from which all votes are held, if any are.
+    pub fn held_from(&self) -> Check<Option<Period>> {
+        let lacking = (self.held.iter())
+            .filter(|(period, is_held)| !is_held && *period >= self.expected_from);
         match Vec::from_iter(lacking.map(|(period, _)| period))[..] {
             [] => Ok((self.held.iter().take_while(|it| it.1).last()).map(|(period, _)| *period)),
             ref all @ [latest, ..] => Err(NoPass::NotChecked(format!(
