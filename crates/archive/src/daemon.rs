@@ -3,16 +3,17 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use anyhow::Context;
-use lanternway_format::{Network, Trust};
+use lanternway_format::Network;
 use lanternway_net::{Endpoint, accept, system_time};
 use tokio::net::TcpListener;
 use tokio::task::{JoinSet, block_in_place};
+use tokio::time::sleep;
 
-use crate::follow::{Progress, Replies, Shared, Signatures, tick};
-use crate::{Index, Store, follow, locked, serve};
+use crate::follow::Shared;
+use crate::{follow, locked, recheck, serve};
 
 /// An archive that has its folder and its port.
 pub struct Archive {
@@ -29,21 +30,8 @@ impl Archive {
         listen: &str,
         named: Vec<Endpoint>,
     ) -> anyhow::Result<Self> {
-        let progress = Progress::new(Trust::new(network.clone()), named.clone(), tick(&network));
-        let replies = Replies::new(tick(&network));
-        let store = Arc::new(Store::open(folder, network)?);
+        let shared = Shared::open(folder, network, named.clone())?;
         let listener = accept::listen(listen);
-        let shared = Shared {
-            index: Index::new(folder, store.clone()),
-            store,
-            failing: Mutex::default(),
-            progress: Mutex::new(progress),
-            filled_at: Mutex::default(),
-            decoding: tokio::sync::Mutex::default(),
-            signatures: Signatures::default(),
-            replies,
-            long_reply: Arc::default(),
-        };
         Ok(Self {
             shared: Arc::new(shared),
             listener: (listener.await).with_context(|| format!("can't listen on {listen}"))?,
@@ -62,6 +50,8 @@ impl Archive {
         tasks.spawn(serve::run(shared.clone(), self.listener));
         tasks.spawn(follow::run(shared.clone(), self.named));
         tasks.spawn(keep_files(shared.clone()));
+        tasks.spawn(recheck::run(shared.clone()));
+        tasks.spawn(retry_reads(shared.clone()));
         tasks.spawn(keep_index(shared));
         Ok(tasks.join_next().await.expect("there are tasks")?)
     }
@@ -79,6 +69,13 @@ async fn keep_files(shared: Arc<Shared>) -> Infallible {
         let is_filling = || locked(&shared.filled_at).is_some_and(|it| it.elapsed() < period);
         let wrote = block_in_place(|| store.reinforce_while(is_filling));
         shared.pause(shared.note("store spare deltas", wrote)).await;
+    }
+}
+
+async fn retry_reads(shared: Arc<Shared>) -> Infallible {
+    loop {
+        sleep(shared.tick()).await;
+        block_in_place(|| shared.store.retry_reads());
     }
 }
 

@@ -7,14 +7,15 @@
 mod daemon;
 mod follow;
 mod index;
+mod recheck;
 mod serve;
 mod store;
 
 use std::sync::{Mutex, MutexGuard};
 
 pub use daemon::Archive;
-pub use index::{Found, Index, MAX_CHANGES, MAX_RELAYS, Point, Query, Relay, Sum, Totals};
-pub use store::{Catalog, Store, WAITING_LISTS};
+pub use index::{Found, Index, MAX_CHANGES, MAX_RELAYS, Point, Query, Relay, Sum, Table, Totals};
+pub use store::{Catalog, Hole, Store};
 
 /// Where an archive says what it holds.
 pub const SUMMARY_PATH: &str = "/v1/archive";

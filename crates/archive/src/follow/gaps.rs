@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 
 use anyhow::{Context, ensure};
-use lanternway_fetch::get;
 use lanternway_format::limits::MAX_ANNEX_BYTES;
 use lanternway_format::{MAX_DOCUMENT_BYTES, Period, Trust, UnverifiedDocument};
 use lanternway_net::Endpoint;
@@ -14,12 +13,10 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     Want, download, keep,
+    reports::Account,
     shared::{Shared, UPKEEP_PAUSE},
 };
-use crate::{MAX_VOTES_BYTES, PERIOD_PREFIX};
-
-/// Of what an archive says of one period.
-const MAX_ACCOUNT_BYTES: usize = 64 << 10;
+use crate::MAX_VOTES_BYTES;
 
 pub async fn fill(shared: &Shared, server: &Endpoint, is_named: bool) -> Infallible {
     loop {
@@ -40,13 +37,15 @@ async fn ask_for_all(shared: &Shared, server: &Endpoint, is_named: bool) -> bool
             continue;
         }
         let met = |is_whole| shared.progress().note_met(server, is_whole, Instant::now());
+        let overtaken = async {
+            until_met(shared, want).await;
+            met(false);
+            Ok(Some(true))
+        };
         let mut fetched = tokio::select! {
-                    fetched = fetch(shared, server, want) => fetched,
-                    () = until_met(shared, want) => {
-         met(false);
-         Ok(Some(true))
-        }
-                };
+            fetched = fetch_of_either_twin(shared, server, want, is_named) => fetched,
+            fetched = overtaken => fetched,
+        };
         if matches!((&fetched, want), (Ok(None), Want::ParentOf(_))) && is_named {
             fetched = fetch_across_hole(shared, server, want.period()).await;
         }
@@ -88,21 +87,41 @@ async fn fetch_across_hole(
     server: &Endpoint,
     after_hole: Period,
 ) -> anyhow::Result<Option<bool>> {
-    let path = format!("{PERIOD_PREFIX}{after_hole}");
-    let Some(account) = get(server, &path, MAX_ACCOUNT_BYTES).await? else {
+    let Some(account) = Account::ask(server, after_hole).await? else {
         return Ok(None);
     };
-    let account: serde_json::Value = serde_json::from_slice(&account)?;
     let is_lacking =
         |it: &Period| *it < after_hole && shared.store.catalog().of_period(*it).is_empty();
-    match account["earlier"].as_u64().map(Period).filter(is_lacking) {
-        Some(period) => fetch(shared, server, Want::Skipped(period)).await,
+    match account.earlier.filter(is_lacking) {
+        Some(period) => fetch(shared, server, Want::Skipped(period), "").await,
         None => Ok(None),
     }
 }
 
-/// Returns whether it could be stored, if the server has it.
-async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result<Option<bool>> {
+/// Another archive gives what belongs to the second list of a period only by that list's digest.
+async fn fetch_of_either_twin(
+    shared: &Shared,
+    server: &Endpoint,
+    want: Want,
+    is_named: bool,
+) -> anyhow::Result<Option<bool>> {
+    if let Want::VotesOf(list) | Want::ParentOf(list) = want
+        && is_named
+        && shared.store.catalog().of_period(list.period).len() > 1
+        && let Ok(Some(is_stored)) = fetch(shared, server, want, &format!("/{}", list.digest)).await
+    {
+        return Ok(Some(is_stored));
+    }
+    fetch(shared, server, want, "").await
+}
+
+/// Returns whether it could be stored, if the server has it. The path ends in `suffix`.
+async fn fetch(
+    shared: &Shared,
+    server: &Endpoint,
+    want: Want,
+    suffix: &str,
+) -> anyhow::Result<Option<bool>> {
     let (store, network) = (&shared.store, shared.store.network());
     let held = |list| store.list(list).context("the archive has lost a list");
     let keep = |list| anyhow::Ok(keep(shared, &Trust::new(network.clone()).verify(list)?));
@@ -113,7 +132,7 @@ async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result
     };
     match want {
         Want::VotesOf(id) => {
-            let path = format!("{EVIDENCE_PREFIX}{}", id.period);
+            let path = format!("{EVIDENCE_PREFIX}{}{suffix}", id.period);
             let take = |votes: &[u8]| {
                 let parent = store.catalog().parent(id).map(held).transpose()?;
                 let votes = check_votes(network, votes, &held(id)?, parent.as_ref())?;
@@ -125,7 +144,7 @@ async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result
             take_in_turn(shared, want, votes.as_deref(), take).await
         }
         Want::ParentOf(child) => {
-            let path = format!("{BEFORE_PREFIX}{}", child.period);
+            let path = format!("{BEFORE_PREFIX}{}{suffix}", child.period);
             let take = |delta: &[u8]| {
                 let child = held(child)?;
                 let parent = lanternway_codec::apply(&child, delta)?;
@@ -138,7 +157,7 @@ async fn fetch(shared: &Shared, server: &Endpoint, want: Want) -> anyhow::Result
             let delta = download(shared, server, &path, MAX_UPDATE_BYTES, bytes_came).await?;
             take_in_turn(shared, want, delta.as_deref(), take).await
         }
-        Want::Skipped(period) => fetch_list(shared, server, period, bytes_came).await,
+        Want::Skipped(period) => fetch_list(shared, server, period, suffix, bytes_came).await,
     }
 }
 
@@ -147,15 +166,16 @@ pub async fn fetch_list(
     shared: &Shared,
     server: &Endpoint,
     period: Period,
+    suffix: &str,
     bytes_came: impl Fn(usize) -> bool + Copy,
 ) -> anyhow::Result<Option<bool>> {
-    let path = wire::document_path(period.0);
+    let path = wire::document_path(period.0) + suffix;
     let text = download(shared, server, &path, MAX_DOCUMENT_BYTES, bytes_came).await?;
     // A copy, or a long annex would wait for the turn that its own list has.
     let Some(text) = text.map(|it| it.to_vec()) else {
         return Ok(None);
     };
-    let path = wire::annex_path(period.0);
+    let path = wire::annex_path(period.0) + suffix;
     let annex = download(shared, server, &path, MAX_ANNEX_BYTES, bytes_came).await?;
     let _turn = shared.decoding.lock().await;
     block_in_place(|| {

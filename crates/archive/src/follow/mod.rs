@@ -1,8 +1,10 @@
 //! Fills the store from other servers. None of them is trusted.
 
+mod beside;
 mod gaps;
 mod newest;
 mod progress;
+mod reports;
 mod requests;
 mod shared;
 mod turns;
@@ -13,15 +15,15 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use lanternway_format::{Document, Trust};
-use lanternway_net::{Endpoint, system_time};
+use lanternway_format::Document;
+use lanternway_net::Endpoint;
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep};
 
-use crate::{Store, locked};
+use crate::locked;
 pub(crate) use progress::Progress;
 use requests::download;
-pub(crate) use shared::{Replies, Shared, Signatures, tick};
+pub(crate) use shared::Shared;
 pub(crate) use wants::Want;
 
 /// Each source has a task, so that a slow one holds up no other.
@@ -30,9 +32,10 @@ pub(crate) async fn run(shared: Arc<Shared>, named: Vec<Endpoint>) -> Infallible
     loop {
         let newest = shared.store.catalog().newest();
         if learnt != newest {
-            let trust = block_in_place(|| newest_trust(&shared.store));
-            learnt = trust.newest();
-            shared.progress().trust = trust;
+            let list = block_in_place(|| shared.store.list(newest?));
+            let mut progress = shared.progress();
+            progress.learn(list.as_ref());
+            learnt = progress.trust.newest();
         }
         let wanted = shared.progress().sources();
         for server in &wanted {
@@ -58,15 +61,6 @@ pub(crate) async fn run(shared: Arc<Shared>, named: Vec<Endpoint>) -> Infallible
         }
         sleep(shared.tick()).await;
     }
-}
-
-/// What a client knows that holds the store's newest list. Blocks.
-fn newest_trust(store: &Store) -> Trust {
-    let mut trust = Trust::new(store.network().clone());
-    if let Some(newest) = store.catalog().newest().and_then(|id| store.list(id)) {
-        trust.learn_at(&newest, system_time());
-    }
-    trust
 }
 
 /// Returns whether the list is stored now. Blocks.

@@ -14,7 +14,7 @@ use lanternway_net::{Backoff, Endpoint};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use super::{download, keep, twins};
+use super::{beside, download, keep, twins};
 use super::{requests::USUAL_REPLY_BYTES, shared::Shared};
 use crate::locked;
 
@@ -23,10 +23,16 @@ const REMEMBERED_REPLIES: usize = 16;
 
 pub async fn watch(shared: &Shared, server: &Endpoint, is_named: bool) -> Infallible {
     let known = Mutex::default();
+    let twins = async {
+        // Another archive ignores ranges, and would send every list whole.
+        if is_named {
+            beside::copy(shared, server).await;
+        }
+        twins::search(shared, server, &known).await
+    };
     tokio::select! {
         never = follow(shared, server, &known) => never,
-        // Another archive ignores ranges, and would send every list whole.
-        never = twins::search(shared, server, &known), if !is_named => never,
+        never = twins => never,
     }
 }
 

@@ -1,10 +1,11 @@
 //! What the tasks of all sources know together: what is wanted, who has been asked for it, and what they said.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternway_format::{DocumentId, Period, Trust};
+use lanternway_format::{Document, DocumentId, Period, Trust};
 use lanternway_net::{Backoff, Endpoint, system_time};
 use lanternway_protocol::Evidence;
 use lanternway_server::HISTORY_DOCUMENTS;
@@ -17,6 +18,8 @@ use crate::Catalog;
 pub struct Progress {
     /// What a client knows that holds the store's newest list.
     pub trust: Trust,
+    /// Those of the network file and of that list. They keep lists for longer than the authorities do.
+    fallbacks: Vec<Endpoint>,
     /// The servers that the operator has named.
     named: Vec<Endpoint>,
     tick: Duration,
@@ -46,6 +49,7 @@ struct Miss {
 impl Progress {
     pub fn new(trust: Trust, named: Vec<Endpoint>, tick: Duration) -> Self {
         Self {
+            fallbacks: fallbacks(&trust, None),
             trust,
             named,
             tick,
@@ -56,6 +60,15 @@ impl Progress {
             turns: Turns::default(),
             offered: HashMap::new(),
         }
+    }
+
+    /// Goes by this list, which is the store's newest.
+    pub fn learn(&mut self, newest: Option<&Document>) {
+        self.trust = Trust::new(self.trust.network().clone());
+        newest
+            .into_iter()
+            .for_each(|list| self.trust.learn_at(list, system_time()));
+        self.fallbacks = fallbacks(&self.trust, newest);
     }
 
     /// Takes note of what the store has now.
@@ -83,9 +96,8 @@ impl Progress {
 
     /// The sitting authorities, the fallbacks, and the named servers.
     pub fn sources(&self) -> BTreeSet<Endpoint> {
-        let fallbacks = self.trust.network().fallbacks().iter();
         (self.authorities())
-            .chain(fallbacks.filter_map(|url| url.parse().ok()))
+            .chain(self.fallbacks.iter().cloned())
             .chain(self.named.iter().cloned())
             .collect()
     }
@@ -99,7 +111,11 @@ impl Progress {
         let mut due = Vec::from_iter(self.gaps.iter().copied().filter(is_due));
         // Expired ones take turns, so that one at which the source always fails hides no other.
         let expiring = due.partition_point(|gap| gap.lists_left.is_some());
-        due[expiring..].sort_by_cached_key(|gap| self.miss(gap.want, source).map(|it| it.at));
+        // Lists come before votes, since tables wait for the end of their search.
+        due[expiring..].sort_by_cached_key(|gap| {
+            let missed = self.miss(gap.want, source).map(|it| it.at);
+            (missed, !matches!(gap.want, Want::ParentOf(_)))
+        });
         due
     }
 
@@ -167,18 +183,55 @@ impl Progress {
 
     /// Whether the search has ended without it: every source was asked, and a quorum of the authorities and all named
     /// servers have denied having it. The others may be down for good.
-    pub fn is_out_of_reach(&self, want: Want) -> bool {
+    fn is_out_of_reach(&self, want: Want) -> bool {
         let denies = |source: &Endpoint| self.miss(want, source).is_some_and(|it| it.denials > 0);
-        (self.sources().iter()).all(|source| self.miss(want, source).is_some())
+        self.has_asked_all(want)
             && self.named.iter().all(denies)
             && self.authorities().filter(denies).count() >= self.trust.committee().quorum()
+    }
+
+    /// Whether it may yet come. A network that has ended denies nothing, so then it is enough to have asked.
+    pub fn is_searching(&self, want: Want) -> bool {
+        match self.is_current() {
+            true => !self.is_out_of_reach(want),
+            false => !self.has_asked_all(want),
+        }
+    }
+
+    /// One of these periods that the chain skips, and of which the authorities are still to be asked for a list.
+    /// A quorum will do, or one that is down would hold up tables after every outage.
+    pub fn unasked(&self, periods: RangeInclusive<Period>) -> Option<Period> {
+        let is_unasked = |want: &Want| {
+            let asked = self
+                .authorities()
+                .filter(|it| self.miss(*want, it).is_some());
+            asked.count() < self.trust.committee().quorum()
+        };
+        let kept = self.gaps.iter().take_while(|gap| gap.lists_left.is_some());
+        let mut skipped = (kept.map(|gap| gap.want))
+            .filter(|want| matches!(want, Want::Skipped(it) if periods.contains(it)));
+        skipped
+            .find(is_unasked)
+            .filter(|_| self.is_current())
+            .map(Want::period)
+    }
+
+    fn is_current(&self) -> bool {
+        let schedule = self.trust.network().schedule();
+        (self.catalog.newest()).is_some_and(|it| system_time() <= schedule.usable_until(it.period))
+    }
+
+    fn has_asked_all(&self, want: Want) -> bool {
+        (self.sources().iter()).all(|source| self.miss(want, source).is_some())
     }
 
     /// The lists, and the votes that authorities should still have, for which it is searching. The most urgent come
     /// first. The newest list's votes have until the next list.
     pub fn overdue(&self) -> impl Iterator<Item = Want> {
         let counts = |gap: &&Gap| match gap.want {
-            Want::VotesOf(list) => gap.lists_left.is_some() && Some(list) != self.catalog.newest(),
+            Want::VotesOf(list) => {
+                gap.want.is_kept(&self.catalog) && Some(list) != self.catalog.newest()
+            }
             Want::ParentOf(_) => true,
             Want::Skipped(_) => false,
         };
@@ -234,6 +287,11 @@ impl Progress {
         let members = self.trust.committee().holders();
         members.filter_map(|member| member.url.parse().ok())
     }
+}
+
+fn fallbacks(trust: &Trust, list: Option<&Document>) -> Vec<Endpoint> {
+    let all = trust.network().fallbacks_with(list.map(|it| &**it.body()));
+    Vec::from_iter(all.iter().filter_map(|(url, _)| url.parse().ok()))
 }
 
 #[cfg(test)]

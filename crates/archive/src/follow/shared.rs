@@ -3,12 +3,15 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     fmt::Display,
+    path::Path,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
 use lanternway_fetch::Link;
-use lanternway_format::{Digest, DocumentId, Network};
+use lanternway_files::config::FileError;
+use lanternway_format::{Digest, DocumentId, Network, Trust};
+use lanternway_net::Endpoint;
 use tokio::{
     task::yield_now,
     time::{Instant, sleep},
@@ -41,6 +44,28 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    /// Opens or makes the folder. The `named` servers are sources besides the network's own.
+    pub fn open(
+        folder: &Path,
+        network: Arc<Network>,
+        named: Vec<Endpoint>,
+    ) -> Result<Self, FileError> {
+        let progress = Progress::new(Trust::new(network.clone()), named, tick(&network));
+        let replies = Replies::new(tick(&network));
+        let store = Arc::new(Store::open(folder, network)?);
+        Ok(Self {
+            index: Index::new(folder, store.clone()),
+            store,
+            failing: Mutex::default(),
+            progress: Mutex::new(progress),
+            filled_at: Mutex::default(),
+            decoding: tokio::sync::Mutex::default(),
+            signatures: Signatures::default(),
+            replies,
+            long_reply: Arc::default(),
+        })
+    }
+
     /// How often servers are asked.
     pub fn tick(&self) -> Duration {
         tick(self.store.network())
@@ -74,7 +99,7 @@ impl Shared {
     }
 }
 
-pub(crate) fn tick(network: &Network) -> Duration {
+fn tick(network: &Network) -> Duration {
     LONGEST_TICK.min(network.schedule().length / TICKS_PER_PERIOD)
 }
 

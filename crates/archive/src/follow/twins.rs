@@ -9,7 +9,7 @@ use lanternway_fetch::{SourceError, open_patiently};
 use lanternway_format::{DocumentId, Period};
 use lanternway_net::http::{self, HttpError, header::RANGE};
 use lanternway_net::{Endpoint, wire};
-use lanternway_server::HISTORY_DOCUMENTS;
+use lanternway_server::LONG_HISTORY_DOCUMENTS;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
@@ -27,31 +27,38 @@ pub async fn search(
 ) -> Infallible {
     loop {
         let catalog = shared.store.catalog();
-        let kept = catalog.lists().rev().take(HISTORY_DOCUMENTS);
+        let kept = catalog.lists().rev().take(LONG_HISTORY_DOCUMENTS);
         for list in Vec::from_iter(kept.skip(1).rev()) {
             if locked(known).contains(&list.period) {
                 continue;
             }
-            match compare(shared, server, list).await {
-                Ok(true) => drop(locked(known).insert(list.period)),
-                Ok(false) => {}
+            let compared = compare(shared, server, list).await;
+            match &compared {
+                Ok(None | Some(true)) => drop(locked(known).insert(list.period)),
+                Ok(Some(false)) => {}
                 Err(error) => tracing::debug!("{server}, asked for a twin: {error:#}"),
             }
-            // The source must rebuild an old list for each answer.
-            sleep(shared.tick()).await;
+            // The source must rebuild an old list for each answer, unless it has none.
+            if !matches!(compared, Ok(None)) {
+                sleep(shared.tick()).await;
+            }
         }
-        let oldest = catalog.lists().nth_back(HISTORY_DOCUMENTS);
+        let oldest = catalog.lists().nth_back(LONG_HISTORY_DOCUMENTS);
         locked(known).retain(|it| oldest.is_none_or(|oldest| *it > oldest.period));
         sleep(shared.tick()).await;
     }
 }
 
 /// Returns whether the store now has the source's list of that period, if there is one.
-async fn compare(shared: &Shared, server: &Endpoint, list: DocumentId) -> anyhow::Result<bool> {
-    if has_same(shared, server, list).await? != Some(false) {
-        return Ok(true);
+async fn compare(
+    shared: &Shared,
+    server: &Endpoint,
+    list: DocumentId,
+) -> anyhow::Result<Option<bool>> {
+    match has_same(shared, server, list).await? {
+        Some(false) => fetch_list(shared, server, list.period, "", |_| true).await,
+        same_or_none => Ok(same_or_none),
     }
-    Ok(fetch_list(shared, server, list.period, |_| true).await? != Some(false))
 }
 
 /// Whether the source's list of that period is shown to be this one. `None` if it has none.
@@ -77,7 +84,7 @@ pub async fn has_same(
     if !known.contains_key(&list) {
         let text = block_in_place(|| Some(shared.store.list(list)?.to_text()));
         let text = text.context("the archive has lost a list")?;
-        if known.len() == HISTORY_DOCUMENTS {
+        if known.len() == LONG_HISTORY_DOCUMENTS {
             known.pop_first();
         }
         known.insert(

@@ -41,10 +41,18 @@ impl Want {
         }
     }
 
-    fn lists_left(self, catalog: &Catalog, owed_from: Period) -> Option<usize> {
+    /// Whether the authorities should still have it.
+    pub fn is_kept(self, catalog: &Catalog) -> bool {
+        self.later_lists(catalog) < HISTORY_DOCUMENTS
+    }
+
+    fn later_lists(self, catalog: &Catalog) -> usize {
         let chain = catalog.chain();
-        let later = chain.len() - chain.partition_point(|it| it.period <= self.period());
-        let left = |kept: usize| kept.checked_sub(later + 1);
+        chain.len() - chain.partition_point(|it| it.period <= self.period())
+    }
+
+    fn lists_left(self, catalog: &Catalog, owed_from: Period) -> Option<usize> {
+        let left = |kept: usize| kept.checked_sub(self.later_lists(catalog) + 1);
         match self {
             // Once they are overdue, they come first for as long as they are kept. So a liar that holds up a download,
             // or a link that breaks, costs no votes.

@@ -10,6 +10,7 @@ mod search;
 mod tables;
 mod totals;
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
 use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -21,7 +22,7 @@ use lanternway_format::{Document, DocumentId, Period, binary};
 use redb::{Database, ReadTransaction, ReadableDatabase as _, ReadableTable as _, TableDefinition};
 
 use crate::store::Shelf;
-use crate::{Store, locked};
+use crate::{Hole, Store, locked};
 use guarded::GuardedFile;
 use leavers::LEAVERS;
 pub(crate) use query::parameters;
@@ -30,7 +31,7 @@ pub(crate) use row::Row;
 pub use search::{Found, Point, Relay};
 use tables::{Batch, CHANGES, SHELVES};
 use totals::TOTALS;
-pub use totals::{Sum, Totals};
+pub use totals::{Sum, Table, Totals};
 
 const FILE: &str = "index.redb";
 /// Raised with any change to the tables.
@@ -59,8 +60,9 @@ struct View {
     /// Those that have lists of the chain, the newest first.
     shelves: Vec<Shelf>,
     is_complete: bool,
-    /// The lists of the chain whose parents were missing.
-    after_holes: Vec<DocumentId>,
+    holes: Vec<Hole>,
+    /// The totals of the lists that the chain has passed over. They are few, so each start adds them up again.
+    passed_over: BTreeMap<DocumentId, Totals>,
 }
 
 /// A shelf that doesn't match the chain.
@@ -100,20 +102,26 @@ impl Index {
 
     /// One page of the relays that match.
     pub fn find(&self, query: &Query) -> anyhow::Result<Found> {
-        self.read(|view| search::find(view, self.store.network().schedule(), query))
+        self.read(|view| {
+            let mut found = search::find(view, self.store.network().schedule(), query)?;
+            found.complete &= self.is_whole(view);
+            Ok(found)
+        })
     }
 
-    /// The totals of the first `most` lists of these periods. A table has no way to say that it is incomplete, so
-    /// this fails until all lists held have been indexed.
-    pub fn totals(
-        &self,
-        periods: RangeInclusive<Period>,
-        most: usize,
-    ) -> anyhow::Result<Vec<(Period, Totals)>> {
-        let read = |view: &View| Ok((view.is_complete, totals::read(view, periods, most)?));
-        let (is_complete, found) = self.read(read)?;
-        ensure!(is_complete, "the index is still being made");
-        Ok(found)
+    /// The totals of the first `most` lists of these periods. This fails until the lists held have been indexed.
+    pub fn totals(&self, periods: RangeInclusive<Period>, most: usize) -> anyhow::Result<Table> {
+        let read = |view: &View| Ok((self.is_whole(view), totals::read(view, periods, most)?));
+        let (is_whole, table) = self.read(read)?;
+        ensure!(is_whole, "the index is still being made");
+        Ok(table)
+    }
+
+    /// A list that has just come doesn't count, or tables would be refused for a moment in every period.
+    fn is_whole(&self, view: &View) -> bool {
+        let catalog = self.store.catalog();
+        let last_but_one = catalog.chain().iter().nth_back(1);
+        view.is_complete && last_but_one.is_none_or(|it| it.period <= view.newest.period())
     }
 
     fn read<T>(&self, work: impl FnOnce(&View) -> anyhow::Result<T>) -> anyhow::Result<T> {
@@ -130,8 +138,11 @@ impl Index {
             let workers = Vec::from_iter(due.iter().take(SHELVES_AT_ONCE).map(start));
             (workers.into_iter()).try_for_each(|it| it.join().expect("its panics are caught"))
         })?;
-        let is_complete = tasks(database, catalog.chain())?.is_empty();
-        let shown = locked(&self.view).as_ref().map(|view| view.newest.clone());
+        let shown = locked(&self.view).clone();
+        let passed_over = self.add_up(catalog.passed_over(), shown.as_deref())?;
+        let is_complete = tasks(database, catalog.chain())?.is_empty()
+            && passed_over.len() == catalog.passed_over().count();
+        let shown = shown.map(|view| view.newest.clone());
         let newest = (shown.filter(|it| Some(it.id()) == catalog.newest()))
             .or_else(|| self.store.list(catalog.newest()?));
         if let Some(newest) = newest {
@@ -143,20 +154,41 @@ impl Index {
                 newest,
                 shelves,
                 is_complete,
-                after_holes: (catalog.chain().iter().copied())
-                    .filter(|it| catalog.lacks_parent(*it))
-                    .collect(),
+                holes: catalog.holes().collect(),
+                passed_over,
             }));
         }
         Ok(!is_complete)
+    }
+
+    /// The totals of those lists that `before` has, and of a batch more.
+    fn add_up(
+        &self,
+        lists: impl Iterator<Item = DocumentId>,
+        before: Option<&View>,
+    ) -> anyhow::Result<BTreeMap<DocumentId, Totals>> {
+        let (mut all, mut added) = (BTreeMap::new(), 0);
+        for id in lists {
+            if let Some(known) = before.and_then(|it| it.passed_over.get(&id)) {
+                all.insert(id, known.clone());
+            } else if added < BATCH_LISTS {
+                all.insert(id, Totals::of(&self.list(id, None)?));
+                added += 1;
+            }
+        }
+        Ok(all)
+    }
+
+    fn list(&self, id: DocumentId, neighbour: Option<&Document>) -> anyhow::Result<Document> {
+        (self.store.list_near(id, neighbour))
+            .with_context(|| format!("period {} can't be read", id.period))
     }
 
     fn work_on(&self, database: &Database, task: &Task) -> anyhow::Result<()> {
         let lists = &task.lists[..task.lists.len().min(task.done + BATCH_LISTS)];
         let (mut batch, mut previous) = (Batch::default(), None);
         for (place, id) in lists.iter().enumerate().skip(task.done.saturating_sub(1)) {
-            let list = self.store.list_near(*id, previous.as_ref());
-            let list = list.with_context(|| format!("period {} can't be read", id.period))?;
+            let list = self.list(*id, previous.as_ref())?;
             if place >= task.done && Shelf::of(id.period) == task.shelf {
                 batch.add(previous.as_ref(), &list);
             }

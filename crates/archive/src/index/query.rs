@@ -86,14 +86,24 @@ pub fn parameters(
 }
 
 impl Query {
-    /// A list without its annex names a family by one of its members, so a query may too.
-    pub(crate) fn for_list(&self, list: &Document) -> Self {
-        let key_of = |member| list.body().find(member)?.profile.family;
-        let family = (self.family).map(|id| key_of(id).map_or(id, |key| key.id()));
-        Self {
-            family,
-            ..self.clone()
+    /// A list without its annex names a family by one of its members, so a query may too. `family_of` is asked for
+    /// one that this list lacks.
+    pub(crate) fn for_list<E>(
+        &self,
+        list: &Document,
+        family_of: impl FnOnce(Fingerprint) -> Result<Option<PublicKey>, E>,
+    ) -> Result<Self, E> {
+        let (body, mut query) = (list.body(), self.clone());
+        if let Some(id) = self.family {
+            let mut families = body.entries.iter().filter_map(|it| it.profile.family);
+            let key = match body.find(id) {
+                Some(member) => member.profile.family,
+                None if families.any(|key| key.id() == id) => None,
+                None => family_of(id)?,
+            };
+            query.family = Some(key.map_or(id, |key| key.id()));
         }
+        Ok(query)
     }
 
     /// The error is what was expected.
@@ -110,8 +120,8 @@ impl Query {
             "listed" => self.is_listed = value.parse().or(Err("true or false"))?,
             "flag" => self.flags |= value.split(',').map(flag).collect::<Result<_, _>>()?,
             "address" => self.set_address(value)?,
-            "nickname" => self.nickname = Some(value.into()),
-            "contact" => self.contact = Some(value.into()),
+            "nickname" => self.nickname = Some(folded(value)),
+            "contact" => self.contact = Some(folded(value)),
             "limit" => self.limit = number(1, MAX_RELAYS)?,
             "history" => self.history = number(0, MAX_CHANGES)?,
             "until" => self.until = Period(value.parse().or(Err("a period's number"))?),
@@ -134,7 +144,7 @@ impl Query {
 
     /// Whether a row is worth decoding, which takes longer than looking through its bytes.
     pub(super) fn may_match(&self, encoded: &[u8]) -> bool {
-        (self.nickname.iter().chain(&self.contact)).all(|part| has(encoded, part))
+        (self.nickname.as_ref()).is_none_or(|part| has_ascii(encoded, part))
     }
 
     pub(crate) fn matches(&self, row: &Row) -> bool {
@@ -150,8 +160,21 @@ impl Query {
     }
 }
 
-fn has(text: impl AsRef<[u8]>, part: &str) -> bool {
-    let (text, part) = (text.as_ref(), part.as_bytes());
+/// Whether `text` has a [`folded`] part, in either case.
+fn has(text: &str, part: &str) -> bool {
+    match text.is_ascii() {
+        true => has_ascii(text.as_bytes(), part),
+        false => folded(text).contains(part),
+    }
+}
+
+/// The same for both cases of every letter. One step wouldn't do for `ß`, `ẞ` and `SS`, or for `σ` and `ς`.
+fn folded(text: &str) -> String {
+    text.to_lowercase().to_uppercase()
+}
+
+fn has_ascii(text: &[u8], part: &str) -> bool {
+    let part = part.as_bytes();
     let (lower, upper) = (part[0].to_ascii_lowercase(), part[0].to_ascii_uppercase());
     let starts = memchr::memchr2_iter(lower, upper, text);
     (starts.map_while(|at| text.get(at..at + part.len()))).any(|it| it.eq_ignore_ascii_case(part))

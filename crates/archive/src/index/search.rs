@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use lanternway_format::{
-    DocumentId, Fingerprint, Flags, Period, PublicKey, Schedule, Timestamp, binary, rfc3339,
+    Fingerprint, Flags, Period, PublicKey, Schedule, Timestamp, binary, rfc3339,
 };
 use redb::{ReadOnlyTable, ReadableTable as _};
 use serde::{Serialize, Serializer};
@@ -11,6 +11,7 @@ use serde::{Serialize, Serializer};
 use super::tables::{CHANGES, Change, Id, relay_in};
 use super::{Query, View};
 use super::{leavers::Drawer, row::Row};
+use crate::Hole;
 
 /// Former relays grow in number for ever, and one request must stay short.
 const MAX_SEARCHED_LEAVERS: usize = 100_000;
@@ -22,9 +23,9 @@ pub struct Found {
     pub period: Period,
     /// Whether all lists held have been indexed. Until then, histories and former relays may be missing.
     pub complete: bool,
-    /// The lists before which others were missing from the index.
+    /// Where lists were missing from the index.
     #[serde(skip)]
-    pub after_holes: Vec<DocumentId>,
+    pub holes: Vec<Hole>,
     /// Those that match.
     pub relays: Vec<Relay>,
     /// The `after` of the next page, if there may be one.
@@ -81,12 +82,12 @@ pub(super) fn find(view: &View, schedule: &Schedule, query: &Query) -> anyhow::R
     let mut search = Search {
         view,
         schedule,
-        query: query.for_list(&view.newest),
+        query: query.for_list(&view.newest, |relay| family_of(view, relay))?,
         changes: view.tables.open_table(CHANGES)?,
         found: Found {
             period: view.newest.period(),
             complete: view.is_complete,
-            after_holes: view.after_holes.clone(),
+            holes: view.holes.clone(),
             relays: Vec::new(),
             next: None,
         },
@@ -97,6 +98,19 @@ pub(super) fn find(view: &View, schedule: &Schedule, query: &Query) -> anyhow::R
         None => search.among_leavers()?,
     }
     Ok(search.found)
+}
+
+/// The family that a relay had when it was last listed.
+fn family_of(view: &View, relay: Fingerprint) -> anyhow::Result<Option<PublicKey>> {
+    if let Some(entry) = relay_in(&view.newest, relay) {
+        return Ok(entry.profile.family);
+    }
+    let drawer = Drawer::open(view, Drawer::of(relay))?;
+    let row = drawer
+        .row(relay)
+        .map(postcard::from_bytes::<Row>)
+        .transpose()?;
+    Ok(row.and_then(|it| it.family()))
 }
 
 impl Search<'_> {

@@ -7,10 +7,18 @@ use redb::{ReadableTable as _, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
 use super::{View, row::Row};
-use crate::store::Shelf;
+use crate::{Hole, store::Shelf};
 
 /// By period.
 pub const TOTALS: TableDefinition<u64, &[u8]> = TableDefinition::new("totals");
+
+/// The totals of some periods.
+pub struct Table {
+    /// One for each list, the oldest first.
+    pub rows: Vec<(Period, Totals)>,
+    /// Where lists were missing, in any period.
+    pub holes: Vec<Hole>,
+}
 
 /// The sums of one list.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +79,7 @@ pub(super) fn read(
     view: &View,
     periods: RangeInclusive<Period>,
     most: usize,
-) -> anyhow::Result<Vec<(Period, Totals)>> {
+) -> anyhow::Result<Table> {
     let (table, mut found) = (view.tables.open_table(TOTALS)?, Vec::new());
     for row in table.range(periods.start().0..=periods.end().0)? {
         if found.len() == most {
@@ -84,5 +92,12 @@ pub(super) fn read(
             found.push((period, binary::decode(totals.value())?));
         }
     }
-    Ok(found)
+    let others = (view.passed_over.iter()).filter(|(list, _)| periods.contains(&list.period));
+    found.extend(others.map(|(list, totals)| (list.period, totals.clone())));
+    found.sort_by_key(|(period, _)| *period);
+    found.truncate(most);
+    Ok(Table {
+        rows: found,
+        holes: view.holes.clone(),
+    })
 }

@@ -1,6 +1,8 @@
 //! The archive's port, and the limits on what askers can make it do.
 
 mod page;
+#[cfg(test)]
+mod plain_reading;
 mod plot;
 mod queries;
 mod routes;

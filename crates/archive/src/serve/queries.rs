@@ -1,9 +1,12 @@
 //! Where queries about relays are answered, and how one is refused.
 
+use std::ops::RangeInclusive;
+
 use http::StatusCode;
+use lanternway_format::Period;
 
 use crate::{
-    Found, Query,
+    Found, Hole, Query, Store,
     follow::{Shared, Want},
 };
 
@@ -18,10 +21,33 @@ pub type Refusal = (StatusCode, String);
 
 pub fn find(shared: &Shared, query: Result<Query, String>) -> Result<Found, Refusal> {
     let query = query.map_err(|cause| (StatusCode::BAD_REQUEST, cause))?;
-    let mut found = (shared.index.find(&query))
-        .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
+    let mut found = shared.index.find(&query).map_err(unavailable)?;
     let progress = shared.progress();
-    let mut holes = found.after_holes.iter().copied().map(Want::ParentOf);
-    found.complete &= holes.all(|hole| progress.is_out_of_reach(hole));
+    let is_final = |hole: &Hole| {
+        !progress.is_searching(Want::ParentOf(hole.child))
+            && !shared.store.doubts(hole.first..=hole.last)
+    };
+    found.complete &=
+        found.holes.iter().all(is_final) && !shared.store.doubts(onward(found.period));
     Ok(found)
+}
+
+/// For what may be answered later.
+pub fn unavailable(cause: impl ToString) -> Refusal {
+    (StatusCode::SERVICE_UNAVAILABLE, cause.to_string())
+}
+
+/// This period and all later ones.
+pub fn onward(first: Period) -> RangeInclusive<Period> {
+    first..=Period(u64::MAX)
+}
+
+/// Refuses while the store can't tell what it has of these periods.
+pub fn ensure_known(store: &Store, periods: RangeInclusive<Period>) -> Result<(), Refusal> {
+    match store.doubts(periods) {
+        true => Err(unavailable(
+            "some of this archive's files can't be read now; ask again",
+        )),
+        false => Ok(()),
+    }
 }

@@ -1,5 +1,7 @@
 //! What each path gives.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use http::{Response, StatusCode, Uri, header};
 use lanternway_format::{Digest, Document, DocumentId, Period};
@@ -10,7 +12,9 @@ use serde_json::json;
 
 use super::{page, tables, votes};
 use super::{
-    queries::{RELAYS_PATH, RELAYS_TABLE_PATH, Refusal, TOTALS_TABLE_PATH, find},
+    queries::{
+        RELAYS_PATH, RELAYS_TABLE_PATH, Refusal, TOTALS_TABLE_PATH, ensure_known, find, onward,
+    },
     summary::Summary,
 };
 use crate::follow::Shared;
@@ -18,6 +22,8 @@ use crate::{PERIOD_PREFIX, SUMMARY_PATH, Store};
 
 const VOTES_PREFIX: &str = "/v1/votes/";
 
+/// On a table of totals, for how many of its periods the archive may lack a list.
+const MISSING: &str = "lanternway-missing";
 const TEXT: &str = "text/plain; charset=utf-8";
 const LACKED: &str = "this archive doesn't have that";
 const BINARY: &str = "application/octet-stream";
@@ -89,8 +95,50 @@ impl Route {
         )
     }
 
-    /// Blocks.
+    /// Blocks. It never says that something is lacking while that may only be unreadable.
     pub fn answer(self, shared: &Shared) -> Response<Bytes> {
+        let Some(periods) = self.rests_on(&shared.store) else {
+            return self.answer_from_catalog(shared);
+        };
+        // The reply's own reads may fail, and earlier ones may be made good while it is written.
+        let known = || ensure_known(&shared.store, periods.clone());
+        let (is_account, is_json) = (
+            matches!(self, Self::Period(_)),
+            !matches!(self, Self::Download(..)),
+        );
+        let (before, reply) = (known(), self.answer_from_catalog(shared));
+        match before.and(known()) {
+            Err(refusal) if is_account || reply.status() == StatusCode::NOT_FOUND => {
+                match is_json {
+                    true => json_or_error(Err::<(), _>(refusal)),
+                    false => text_reply(refusal.0, refusal.1),
+                }
+            }
+            _ => reply,
+        }
+    }
+
+    /// The periods whose files it needs, if it is about one list.
+    fn rests_on(&self, store: &Store) -> Option<RangeInclusive<Period>> {
+        let catalog = store.catalog();
+        let with_parent = |period, digest| {
+            let parent = named(store, period, digest).and_then(|it| catalog.parent(it));
+            parent.map_or(period, |it| it.period)..=period
+        };
+        Some(match *self {
+            Self::Period(period) => catalog.earlier(period).unwrap_or_default()..=period,
+            Self::Votes(period, digest, _) | Self::Download(Part::Parent, period, digest) => {
+                with_parent(period, digest)
+            }
+            Self::Download(Part::Newest, ..) => {
+                onward(catalog.newest().map_or(Period(0), |it| it.period))
+            }
+            Self::Download(_, period, _) => period..=period,
+            _ => return None,
+        })
+    }
+
+    fn answer_from_catalog(self, shared: &Shared) -> Response<Bytes> {
         match self {
             Self::Page(query) => {
                 let (status, page) = page::render(shared, &query);
@@ -114,12 +162,15 @@ impl Route {
                 )
             }
             Self::Relays(query) => json_or_error(find(shared, query.parse())),
-            Self::TotalsTable(query) => csv(tables::totals(
-                &shared.index,
-                shared.store.network().schedule(),
-                &query,
-            )),
-            Self::RelaysTable(query) => csv(tables::relays(&shared.store, &query)),
+            Self::TotalsTable(query) => match tables::totals(shared, &query) {
+                Ok((table, missing)) => {
+                    let mut reply = csv(Ok(table));
+                    reply.headers_mut().insert(MISSING, missing.into());
+                    reply
+                }
+                Err(refusal) => csv(Err(refusal)),
+            },
+            Self::RelaysTable(query) => csv(tables::relays(shared, &query)),
             Self::Votes(period, digest, query) => {
                 let list = named(&shared.store, period, digest)
                     .ok_or((StatusCode::NOT_FOUND, LACKED.into()));

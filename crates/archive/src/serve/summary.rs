@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use lanternway_format::{DocumentId, Period};
+use lanternway_format::Period;
 use lanternway_net::system_time;
 use serde::Serialize;
 
@@ -36,6 +36,9 @@ impl Summary {
         if newest.is_none_or(|period| schedule.usable_until(period) < system_time()) {
             problems.push("it has no current list".into());
         }
+        if shared.store.unreadable().is_some() {
+            problems.push("it can't read some of its files, which its log names; mend the disk, or restore or remove them".into());
+        }
         if shared.store.was_removed() {
             problems.push("its folder or archive.toml was removed while it ran; copy a backup into the folder, and restart it".into());
         }
@@ -59,20 +62,13 @@ impl Summary {
         }
         drop(progress);
 
-        let previous = [Period(0)]
-            .into_iter()
-            .chain(chain.iter().map(|it| it.period));
-        let hole = |(list, previous): (&DocumentId, Period)| {
-            let parent = catalog.parent(*list).filter(|it| !catalog.holds(*it))?;
-            Some((previous.next(), parent.period))
-        };
         let off_chain = catalog.beside_chain();
         Self {
             oldest: chain.first().map(|it| it.period),
             newest,
             lists: catalog.lists().len(),
             with_votes: catalog.lists().filter(|it| catalog.has_votes(*it)).count(),
-            missing: chain.iter().zip(previous).filter_map(hole).collect(),
+            missing: catalog.holes().map(|it| (it.first, it.last)).collect(),
             off_chain: off_chain.map(|it| it.period).collect(),
             splits,
             problems,

@@ -1,17 +1,24 @@
 //! Totals over time, and the relays on a date, as CSV.
 
-use http::StatusCode;
-use lanternway_format::{Flags, Period, Schedule, Timestamp};
+use std::ops::RangeInclusive;
 
-use super::queries::Refusal;
+use http::StatusCode;
+use lanternway_format::{Document, Fingerprint, Flags, Period, PublicKey, Schedule, Timestamp};
+
+use super::queries::{Refusal, ensure_known, find, onward, unavailable};
+use crate::Query;
+use crate::follow::{Shared, Want};
 use crate::index::{Row, parameters};
-use crate::{Index, Query, Store};
 
 /// Over eleven years of hourly lists, in about 15 MB.
 const MAX_ROWS: usize = 100_000;
 
-/// A row for each list of the chain.
-pub fn totals(index: &Index, schedule: &Schedule, query: &str) -> Result<Vec<u8>, Refusal> {
+/// What can start a formula. Some spreadsheets take the wide forms too.
+const FORMULA_SIGNS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+
+/// A row for each period's list, and the number of periods among them whose lists the archive lacks for good.
+pub fn totals(shared: &Shared, query: &str) -> Result<(Vec<u8>, u64), Refusal> {
+    let schedule = shared.store.network().schedule();
     let (mut from, mut until) = (Period(0), Period(u64::MAX));
     let set = |name: &str, value: &str| {
         match name {
@@ -25,27 +32,47 @@ pub fn totals(index: &Index, schedule: &Schedule, query: &str) -> Result<Vec<u8>
     if from > until {
         return Err(bad_request("`from` is after `until`".into()));
     }
-    let found = (index.totals(from..=until, MAX_ROWS + 1))
-        .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
-    if found.len() > MAX_ROWS {
+    let found = (shared.index.totals(from..=until, MAX_ROWS + 1)).map_err(unavailable)?;
+    let mut first = from.max(Period(1));
+    for (period, _) in &found.rows {
+        ensure_none_hides(shared, first..=period.previous())?;
+        first = period.next();
+    }
+    ensure_none_hides(shared, first..=until)?;
+    let mut missing = 0;
+    for hole in &found.holes {
+        let (first, last) = (hole.first.max(from), hole.last.min(until));
+        if first > last {
+            continue;
+        }
+        if shared.progress().is_searching(Want::ParentOf(hole.child)) {
+            let (first, last) = (hole.first, hole.last);
+            return Err(unavailable(format!(
+                "this archive is still searching for the lists of periods {first} to {last}; ask again, or leave them out with `from` or `until`"
+            )));
+        }
+        missing += last.0 - first.0 + 1;
+    }
+    if found.rows.len() > MAX_ROWS {
         let cause = format!("a table has at most {MAX_ROWS} lists, so narrow `from` and `until`");
         return Err(bad_request(cause));
     }
     let groups = ["relays", "ipv6"].into_iter().chain(Flags::NAMES);
     let sums = groups.flat_map(|it| [it.to_lowercase(), it.to_lowercase() + "_weight"]);
     let head = ["period", "time", "caches"].map(String::from);
-    let rows = found.into_iter().map(|(period, totals)| {
+    let rows = found.rows.into_iter().map(|(period, totals)| {
         let sums = [totals.relays, totals.ipv6].into_iter().chain(totals.flags);
         let time = schedule.valid_after(period).to_string();
         let first = [period.to_string(), time, totals.caches.to_string()];
         let sums = sums.flat_map(|it| [it.count.to_string(), it.weight.to_string()]);
         first.into_iter().chain(sums)
     });
-    Ok(csv(head.into_iter().chain(sums), rows))
+    Ok((csv(head.into_iter().chain(sums), rows), missing))
 }
 
 /// A row for each relay that matches, in the list that was in use at some time.
-pub fn relays(store: &Store, query: &str) -> Result<Vec<u8>, Refusal> {
+pub fn relays(shared: &Shared, query: &str) -> Result<Vec<u8>, Refusal> {
+    let store = &shared.store;
     let (schedule, mut at, mut filter) = (store.network().schedule(), None, Query::default());
     let set = |name: &str, value: &str| match name {
         "at" => period(schedule, value, START_OF_DAY).map(|period| at = Some(period)),
@@ -53,8 +80,8 @@ pub fn relays(store: &Store, query: &str) -> Result<Vec<u8>, Refusal> {
         _ => Err("one of at, flag, nickname, contact, address and family".into()),
     };
     parameters(query, set).map_err(bad_request)?;
-    let list = list_in_use(store, at).map_err(|cause| (StatusCode::NOT_FOUND, cause))?;
-    let filter = filter.for_list(&list);
+    let list = list_in_use(shared, at)?;
+    let filter = filter.for_list(&list, |relay| last_family(shared, relay))?;
     let rows = list.body().relays().filter_map(|entry| {
         let row = Some(Row::of(entry, list.period())).filter(|row| filter.matches(row))?;
         let address = |is_ipv6| row.addresses().find(|it| it.is_ipv6() == is_ipv6);
@@ -75,19 +102,70 @@ pub fn relays(store: &Store, query: &str) -> Result<Vec<u8>, Refusal> {
     Ok(csv(head.split(' ').map(String::from), rows))
 }
 
-/// That of a period which had none is the last before it. The list after it must show that, or this may be a hole.
-fn list_in_use(store: &Store, at: Option<Period>) -> Result<lanternway_format::Document, String> {
-    let catalog = store.catalog();
-    let chain = catalog.chain();
-    let newest = chain.last().ok_or("this archive has no list")?;
+/// Refuses while these periods, of which the archive shows no list, may yet turn out to have one.
+fn ensure_none_hides(shared: &Shared, periods: RangeInclusive<Period>) -> Result<(), Refusal> {
+    if periods.is_empty() {
+        return Ok(());
+    }
+    ensure_known(&shared.store, periods.clone())?;
+    match shared.progress().unasked(periods) {
+        Some(period) => Err(unavailable(format!(
+            "this archive is still asking whether period {period} had a list; ask again"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// The family that a relay had when it was last listed.
+fn last_family(shared: &Shared, relay: Fingerprint) -> Result<Option<PublicKey>, Refusal> {
+    let mut query = Query::default();
+    query.id = Some(relay);
+    let found = find(shared, Ok(query))?;
+    match found.complete {
+        true => Ok(found.relays.first().and_then(|it| it.family)),
+        false => Err(unavailable(
+            "that family can't be told until older lists have been fetched and indexed",
+        )),
+    }
+}
+
+/// A period's own list, even if the chain passed over it. Clients of a period without one kept the last before it until
+/// that expired. The chain's next list must show that there was no other, or this may be a hole.
+fn list_in_use(shared: &Shared, at: Option<Period>) -> Result<Document, Refusal> {
+    let store = &shared.store;
+    let (catalog, schedule) = (store.catalog(), store.network().schedule());
+    let (chain, not_found) = (catalog.chain(), |cause| (StatusCode::NOT_FOUND, cause));
+    if at.is_none() || chain.is_empty() {
+        ensure_known(
+            store,
+            onward(chain.last().map_or(Period(0), |it| it.period)),
+        )?;
+    }
+    let newest = chain
+        .last()
+        .ok_or(not_found("this archive has no list".into()))?;
     let at = at.unwrap_or(newest.period);
-    let (earlier, later) = chain.split_at(chain.partition_point(|it| it.period <= at));
-    let is_followed = |id| (later.first()).is_some_and(|next| catalog.parent(*next) == Some(id));
-    let id = (earlier.last().copied()).filter(|id| id.period == at || is_followed(*id));
-    id.and_then(|id| store.list(id)).ok_or_else(|| {
+    let latest = catalog.earlier(Period(at.0.saturating_add(1)));
+    ensure_none_hides(shared, latest.map_or(at, Period::next)..=at)?;
+    let next = chain.get(chain.partition_point(|it| it.period <= at));
+    let is_last = |period: &Period| {
+        let parent = next.map(|next| catalog.parent(*next));
+        *period == at || parent.is_some_and(|it| it.is_none_or(|it| catalog.holds(it)))
+    };
+    let Some(period) = latest.filter(is_last) else {
+        ensure_known(store, at..=next.map_or(Period(u64::MAX), |it| it.period))?;
         let (first, last) = (chain[0].period, newest.period);
-        format!("this archive lacks the list of period {at}; its own run from {first} to {last}")
-    })
+        return Err(not_found(format!(
+            "this archive lacks the list of period {at}; its own run from {first} to {last}"
+        )));
+    };
+    if schedule.usable_until(period) <= schedule.valid_after(at) {
+        return Err(not_found(format!(
+            "no list was in use in period {at}, since that of period {period} had expired"
+        )));
+    }
+    let list = store.list(catalog.of_period(period)[0]);
+    list.ok_or_else(|| unavailable(format!("the list of period {period} can't be read now")))
 }
 
 const START_OF_DAY: &str = "T00:00:00Z";
@@ -105,10 +183,18 @@ fn period(schedule: &Schedule, text: &str, time_of_day: &str) -> Result<Period, 
         ))
 }
 
-/// A spreadsheet would run an operator's text that starts like a formula.
+/// A spreadsheet would run an operator's text that starts like a formula. It may split cells at any sign or space,
+/// whatever the quotes say. So a formula's sign gets an apostrophe unless it follows a letter or a digit.
 fn inert(text: &str) -> String {
-    let is_formula = text.trim_start().starts_with(['=', '+', '-', '@']);
-    [if is_formula { "'" } else { "" }, text].concat()
+    let (mut inert, mut is_within_word) = (String::new(), false);
+    for letter in text.chars() {
+        if FORMULA_SIGNS.contains(&letter) && !is_within_word {
+            inert.push('\'');
+        }
+        inert.push(letter);
+        is_within_word = letter.is_alphanumeric();
+    }
+    inert
 }
 
 fn or_empty(value: Option<impl ToString>) -> String {

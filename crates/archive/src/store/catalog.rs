@@ -19,6 +19,17 @@ pub struct Catalog {
     chain: Vec<DocumentId>,
 }
 
+/// Periods in which the chain has lists that aren't held.
+#[derive(Clone, Copy, Debug)]
+pub struct Hole {
+    /// The period after the last list before it.
+    pub first: Period,
+    /// That of the missing parent.
+    pub last: Period,
+    /// The list whose parent is missing.
+    pub child: DocumentId,
+}
+
 impl Catalog {
     pub(super) fn new(records: BTreeSet<Record>, network: &Network) -> Self {
         let mut by_base: HashMap<_, Vec<_>> = HashMap::new();
@@ -106,6 +117,26 @@ impl Catalog {
     /// Whether a held list names a parent that isn't held.
     pub fn lacks_parent(&self, list: DocumentId) -> bool {
         self.parent(list).is_some_and(|parent| !self.holds(parent))
+    }
+
+    /// Where the chain lacks lists, the oldest first.
+    pub fn holes(&self) -> impl Iterator<Item = Hole> {
+        let previous = [Period(0)]
+            .into_iter()
+            .chain(self.chain.iter().map(|it| it.period));
+        (self.chain.iter().zip(previous)).filter_map(|(&child, previous)| {
+            let parent = self.parent(child).filter(|it| !self.holds(*it))?;
+            Some(Hole {
+                first: previous.next(),
+                last: parent.period,
+                child,
+            })
+        })
+    }
+
+    /// The lists that the chain has passed over, one for each period in which it has none. Clients used them then.
+    pub fn passed_over(&self) -> impl Iterator<Item = DocumentId> {
+        (self.beside_chain()).filter(|it| self.of_period(it.period)[0] == *it)
     }
 
     /// The final lists that the chain leaves out. Each shows that the network has had two chains.

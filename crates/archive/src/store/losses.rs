@@ -10,7 +10,7 @@ use lanternway_files::config::FileError;
 use lanternway_format::{DocumentId, Period};
 
 use super::record::Record;
-use super::{Store, folder, parity};
+use super::{Store, doubts::is_gone, folder, parity};
 use crate::locked;
 
 impl Store {
@@ -29,7 +29,7 @@ impl Store {
                     .iter()
                     .filter_map(|it| Record::list_at(it)),
             );
-            for record in parity::members(self, &shelf.path(&self.shelves))? {
+            for record in parity::members(self, shelf)? {
                 named.insert(record.list());
                 if let Record::Votes(list) = record
                     && !self.network.is_void(list.period)
@@ -72,7 +72,6 @@ impl Store {
     /// A writer whose folder is gone makes it anew, so that it still gets what the authorities are about to drop.
     pub(super) fn take_turn(&self) -> Result<MutexGuard<'_, Option<File>>, FileError> {
         let mut lock = locked(&self.turn);
-        let is_gone = |path: &Path| matches!(path.try_exists(), Ok(false));
         if self.is_writer && (lock.is_none() || is_gone(&self.folder.join(folder::MARKER))) {
             // The old one's file may still be there.
             *lock = None;

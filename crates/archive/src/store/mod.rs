@@ -4,6 +4,7 @@
 //! copy of a running archive is an archive, and readers need no lock. All calls block.
 
 mod catalog;
+mod doubts;
 mod folder;
 mod losses;
 mod parity;
@@ -13,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io::Read as _;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use lanternway_files::checked;
@@ -22,7 +23,7 @@ use lanternway_format::{Document, DocumentId, Network, Period, Trust, Unverified
 use lanternway_protocol::Evidence;
 
 use crate::{MAX_VOTES_BYTES, locked};
-pub use catalog::Catalog;
+pub use catalog::{Catalog, Hole};
 use parity::{Content, Files};
 pub(crate) use record::Shelf;
 use record::{Link, Record};
@@ -31,7 +32,7 @@ use record::{Link, Record};
 const LISTS_AT_HAND: usize = 4;
 /// A file waits for others to share its parity only while its list is among so many of the newest, so that the
 /// authorities can still replace it. The rest of their time is slack.
-pub const WAITING_LISTS: usize = Evidence::DUE_LISTS * 3 / 4;
+const WAITING_LISTS: usize = Evidence::DUE_LISTS * 3 / 4;
 const VOTES_ZSTD_LEVEL: i32 = 9;
 
 /// The lists, annexes and votes in a folder.
@@ -46,6 +47,12 @@ pub struct Store {
     turn: Mutex<Option<File>>,
     /// Those on which a file was found unreadable since they were last checked.
     harmed: Mutex<BTreeSet<Shelf>>,
+    /// The files and folders whose last read failed. That is no proof that they are gone.
+    unreadable: Mutex<BTreeMap<PathBuf, Shelf>>,
+    /// The lists whose files of votes are as they were written, and yet of no use.
+    unfit: Mutex<BTreeSet<DocumentId>>,
+    /// Whether the newest list had expired at the last scrub, so that the authorities may be gone for good.
+    has_ended: AtomicBool,
     /// Those that have got a file since then which is too old to wait for its parity.
     bare: Mutex<BTreeSet<Shelf>>,
     /// A reader changes nothing.
@@ -87,6 +94,9 @@ impl Store {
             is_writer: lock.is_some(),
             turn: Mutex::new(lock),
             harmed: Mutex::default(),
+            unreadable: Mutex::default(),
+            unfit: Mutex::default(),
+            has_ended: AtomicBool::default(),
             bare: Mutex::default(),
             restored: Mutex::default(),
             searched: Mutex::default(),
@@ -184,6 +194,12 @@ impl Store {
         self.write(Record::Votes(list), &packed)
     }
 
+    /// Counts a list's votes as lacking until others are added. Their file stays meanwhile, since it may have some.
+    pub(crate) fn reject_votes(&self, list: DocumentId) {
+        locked(&self.unfit).insert(list);
+        self.edit(|_| {});
+    }
+
     /// Mends a shelf on which damage has shown, or writes one of the further deltas and snapshots that keep reads
     /// short and damage small. Returns whether there was anything to do.
     pub fn reinforce(&self) -> Result<bool, FileError> {
@@ -192,7 +208,7 @@ impl Store {
 
     /// The same, for a caller that can tell whether older lists are still coming in.
     pub fn reinforce_while(&self, is_filling: impl Fn() -> bool) -> Result<bool, FileError> {
-        let harmed = locked(&self.harmed).pop_last();
+        let harmed = locked(&self.harmed).last().copied();
         if let Some(shelf) = harmed {
             return self.check(shelf).map(|()| true);
         }
@@ -211,7 +227,17 @@ impl Store {
     }
 
     /// Checks and mends one shelf, and any that has just got old files. Successive `round`s go through all of them.
+    ///
+    /// `round` is the present period.
     pub fn scrub(&self, round: usize) -> Result<(), FileError> {
+        if let Some(newest) = self.catalog().newest() {
+            let schedule = self.network.schedule();
+            let has_ended =
+                schedule.usable_until(newest.period) <= schedule.valid_after(Period(round as u64));
+            if self.has_ended.swap(has_ended, Relaxed) != has_ended {
+                locked(&self.bare).insert(Shelf::of(newest.period));
+            }
+        }
         let bare = locked(&self.bare).clone();
         bare.into_iter().try_for_each(|shelf| self.check(shelf))?;
         let mut shelves = self.shelves_on_disk()?;
@@ -233,12 +259,19 @@ impl Store {
 
     /// Reads every file of a shelf, takes note of those that are damaged, gone or put back, and sees to their parity.
     fn check(&self, shelf: Shelf) -> Result<(), FileError> {
-        let _turn = self.take_turn()?;
-        let read = (self.files(shelf)?.into_iter()).filter_map(|path| self.read_file(shelf, &path));
-        let mut sound = Files::from_iter(read.map(|(record, it)| (record, Content::of(&it))));
+        let checked = self.read_and_mend(shelf);
+        // Only now, or a reply could take a file that is about to be mended for one that is lacking.
         locked(&self.harmed).remove(&shelf);
+        checked
+    }
+
+    fn read_and_mend(&self, shelf: Shelf) -> Result<(), FileError> {
+        let _turn = self.take_turn()?;
+        let files = self.note_read(shelf, &shelf.path(&self.shelves), self.files(shelf))?;
+        let read = (files.into_iter()).filter_map(|path| self.read_file(shelf, &path));
+        let mut sound = Files::from_iter(read.map(|(record, it)| (record, Content::of(&it))));
         let catalog = self.catalog();
-        let may_wait = |record| may_wait(&catalog, record);
+        let may_wait = |record| self.may_wait(&catalog, record);
         let mended = parity::mend_and_cover(self, shelf, &mut sound, may_wait);
         if mended.is_ok() {
             locked(&self.bare).remove(&shelf);
@@ -248,6 +281,14 @@ impl Store {
             records.extend(sound.into_keys());
         });
         mended
+    }
+
+    /// Whether a file may wait for others to share its parity.
+    fn may_wait(&self, catalog: &Catalog, record: Record) -> bool {
+        let too_old = catalog.chain().iter().nth_back(WAITING_LISTS);
+        !self.has_ended.load(Relaxed)
+            && (catalog.newest()).is_some_and(|it| Shelf::of(it.period) == record.shelf())
+            && too_old.is_none_or(|it| record.list().period > it.period)
     }
 
     fn rebuild(&self, id: DocumentId) -> Option<UnverifiedDocument> {
@@ -313,10 +354,16 @@ impl Store {
     fn write(&self, record: Record, payload: &[u8]) -> Result<(), FileError> {
         assert!(self.is_writer, "a reader writes nothing");
         record.write(&self.shelves, payload)?;
-        self.edit(|records| records.extend([record]));
-        if !may_wait(&self.catalog(), record) {
-            locked(&self.bare).insert(record.shelf());
+        if let Record::Votes(list) = record {
+            locked(&self.unfit).remove(&list);
         }
+        let newest_shelf = || self.catalog().newest().map(|it| Shelf::of(it.period));
+        let before = newest_shelf();
+        self.edit(|records| records.extend([record]));
+        // No more files will come to share the parity of a shelf that has stopped being the newest.
+        let left = before.filter(|_| newest_shelf() != before);
+        let due = (!self.may_wait(&self.catalog(), record)).then(|| record.shelf());
+        locked(&self.bare).extend(left.into_iter().chain(due));
         Ok(())
     }
 
@@ -325,6 +372,7 @@ impl Store {
         self.catalog().records.get(&record)?;
         let path = record.path(&self.shelves);
         let read = self.read_file(record.shelf(), &path);
+        let is_harmed = read.is_none();
         match read.map(|(_, payload)| decode(&payload)) {
             Some(Some(decoded)) => return Some(decoded),
             // It is as it was written, so the fault may be this program's, and the file stays.
@@ -332,15 +380,17 @@ impl Store {
             None => {}
         }
         self.edit(|records| records.retain(|it| *it != record));
+        // Again, in case a check has ended since the read.
+        locked(&self.harmed).extend(is_harmed.then(|| record.shelf()));
         None
     }
 
     /// A file that can't be read now stays where it is, for a later check.
     fn read_file(&self, shelf: Shelf, path: &Path) -> Option<(Record, Vec<u8>)> {
-        match self.read_record(path) {
+        match self.note_read(shelf, path, self.read_record(path)) {
             Ok(Some(read)) => return Some(read),
             Ok(None) => self.set_aside(path),
-            Err(error) => tracing::warn!("{error}"),
+            Err(_) => {}
         }
         locked(&self.harmed).insert(shelf);
         None
@@ -358,6 +408,9 @@ impl Store {
         let mut catalog = locked(&self.catalog);
         let mut records = catalog.records.clone();
         edit(&mut records);
+        for list in locked(&self.unfit).iter() {
+            records.remove(&Record::Votes(*list));
+        }
         *catalog = Arc::new(Catalog::new(records, &self.network));
     }
 
@@ -371,13 +424,6 @@ impl Store {
         paths.retain(|path| Record::may_be_at(path));
         Ok(paths)
     }
-}
-
-/// Whether a file may wait for others to share its parity.
-fn may_wait(catalog: &Catalog, record: Record) -> bool {
-    let too_old = catalog.chain().iter().nth_back(WAITING_LISTS);
-    (catalog.newest()).is_some_and(|it| Shelf::of(it.period) == record.shelf())
-        && too_old.is_none_or(|it| record.list().period > it.period)
 }
 
 fn apply(

@@ -67,8 +67,8 @@ pub fn mend_and_cover(
     // Groups may overlap, so each file that comes back may bring back others.
     let (by_sum, by_recovery) = loop {
         let before = sound.len();
-        let by_sum = mend_all::<Sum>(store, &folder, sound)?;
-        let by_recovery = mend_all::<Recovery>(store, &folder, sound)?;
+        let by_sum = mend_all::<Sum>(store, shelf, sound)?;
+        let by_recovery = mend_all::<Recovery>(store, shelf, sound)?;
         if sound.len() == before {
             break (by_sum, by_recovery);
         }
@@ -83,11 +83,11 @@ pub fn mend_and_cover(
 /// Returns the members of the groups that are whole.
 fn mend_all<C: Code>(
     store: &Store,
-    folder: &Path,
+    shelf: Shelf,
     sound: &mut Files,
 ) -> Result<BTreeSet<Record>, FileError> {
     let mut covered = BTreeSet::new();
-    for (members, code) in groups::<C>(store, folder)? {
+    for (members, code) in groups::<C>(store, shelf)? {
         mend(store, &members, &code, sound)?;
         if members.iter().all(|member| is_sound(sound, member)) {
             covered.extend(members.iter().map(|(record, _)| *record));
@@ -116,23 +116,26 @@ fn cover<C: Code>(
 }
 
 /// The files that a shelf has had, as far as its parity shows.
-pub fn members(store: &Store, folder: &Path) -> Result<Vec<Record>, FileError> {
-    let members = groups::<Sum>(store, folder)?.flat_map(|(members, _)| members);
+pub fn members(store: &Store, shelf: Shelf) -> Result<Vec<Record>, FileError> {
+    let members = groups::<Sum>(store, shelf)?.flat_map(|(members, _)| members);
     Ok(members.map(|(record, _)| record).collect())
 }
 
 fn groups<C: Code>(
     store: &Store,
-    folder: &Path,
+    shelf: Shelf,
 ) -> Result<impl Iterator<Item = (Vec<(Record, Content)>, C)>, FileError> {
-    let mut paths = super::paths_in(folder)?;
+    let folder = shelf.path(&store.shelves);
+    let mut paths = store.note_read(shelf, &folder, super::paths_in(&folder))?;
     paths.retain(|path| path.extension().is_some_and(|kind| kind == C::KIND));
-    Ok(paths.into_iter().filter_map(move |path| read(store, &path)))
+    Ok(paths
+        .into_iter()
+        .filter_map(move |path| read(store, shelf, &path)))
 }
 
-fn read<C: Code>(store: &Store, path: &Path) -> Option<(Vec<(Record, Content)>, C)> {
+fn read<C: Code>(store: &Store, shelf: Shelf, path: &Path) -> Option<(Vec<(Record, Content)>, C)> {
     let bytes = config::read_bytes(path, MAX_FILE_BYTES);
-    let bytes = bytes.inspect_err(|error| tracing::error!("{error}")).ok()?;
+    let bytes = store.note_read(shelf, path, bytes).ok()?;
     let Some(content) = checked::content(&bytes) else {
         store.set_aside(path);
         return None;
@@ -170,8 +173,7 @@ fn is_sound(sound: &Files, (record, content): &(Record, Content)) -> bool {
 
 fn payload(store: &Store, (record, content): &(Record, Content)) -> Result<Vec<u8>, FileError> {
     let path = record.path(&store.shelves);
-    let read = store
-        .read_record(&path)?
+    let read = (store.note_read(record.shelf(), &path, store.read_record(&path))?)
         .filter(|(_, it)| Content::of(it) == *content);
     let (_, payload) = read.ok_or_else(|| FileError::new(&path, "it has just changed"))?;
     Ok(payload)

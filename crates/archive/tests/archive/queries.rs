@@ -143,6 +143,7 @@ fn each_filter_finds_its_relays_among_the_listed_and_the_former_in_pages() {
     entries[2].flags |= Flags::EXIT;
     (entries[3].profile.family, entries[4].profile.family) = (Some(family), Some(family));
     entries[5].profile.contact = "Zoë <zoe@Example.org>".parse().ok();
+    entries[8].profile.contact = "Straße 1, Österreich".parse().ok();
     for (entry, is_confirmed) in entries[6..8].iter_mut().zip([true, false]) {
         (entry.profile.ipv6, entry.second_confirmed) =
             ("[2001:db8::6]:443".parse().ok(), is_confirmed);
@@ -165,13 +166,17 @@ fn each_filter_finds_its_relays_among_the_listed_and_the_former_in_pages() {
         numbers.sort();
         numbers
     };
-    let cases: [(&str, &[u32]); 12] = [
+    let cases: [(&str, &[u32]); 16] = [
         ("", &Vec::from_iter(0..12)),
         ("flag=Exit", &[1, 2]),
         ("flag=exit&flag=Guard,Valid", &[1]),
         (&format!("family={family}"), &[3, 4]),
         (&format!("family={}", family.id()), &[3, 4]),
         ("contact=zo%C3%AB+%3CZOE@example", &[5]),
+        (&format!("family={}", entries[4].id()), &[3, 4]),
+        ("contact=ZO%C3%8B", &[5]),
+        ("contact=%C3%B6sterreich", &[8]),
+        ("contact=strasse", &[8]),
         ("nickname=RELAY1", &[1, 10, 11]),
         ("nickname=relay1&flag=Exit", &[1]),
         ("address=127.1.0.1", &[1]),

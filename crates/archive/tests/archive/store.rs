@@ -342,3 +342,24 @@ fn votes_that_are_gone_are_read_through_parity_and_count_as_losses() {
     (files[1..].iter()).for_each(|it| fs::remove_file(it).unwrap());
     assert_eq!(read().losses().unwrap(), [509, 510, 511].map(Period).into());
 }
+
+#[test]
+fn the_last_files_get_parity_once_the_newest_list_has_expired_or_is_on_a_later_shelf() {
+    for is_ended in [true, false] {
+        let scene = Scene::new();
+        let (store, chain) = (scene.open(), scene.chain([1, 2, 3, 600, 1200]));
+        add_all(&store, &chain[..3]);
+        store.add_votes(chain[1].id(), b"votes").unwrap();
+        let file =
+            |kind: &str| (scene.files().into_iter()).find(|it| it.extension().unwrap() == kind);
+        store.scrub(6).unwrap();
+        assert_eq!(file("parity"), None);
+        add_all(&store, chain[3..].iter().filter(|_| !is_ended));
+        // With three shelves, it is another's turn.
+        store.scrub(7).unwrap();
+        fs::remove_file(file("votes").unwrap()).unwrap();
+        assert_eq!(store.votes(chain[1].id()), None);
+        add_all(&store, []);
+        assert_eq!(store.votes(chain[1].id()).unwrap(), b"votes");
+    }
+}

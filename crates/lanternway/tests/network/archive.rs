@@ -9,14 +9,16 @@ use std::path::Path;
 
 use lanternway_archive::Store;
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Document, Period};
+use lanternway_format::{Document, Flags, Period, binary};
 use lanternway_net::{http, system_time, wire};
 use lanternway_testnet::Process;
 use serde_json::{Value, json};
 
+use crate::checks::not_checked;
 use crate::net::{Net, PERIOD, await_some, document, request};
 use crate::stand_in::{GONE, StandIn};
 use crate::support::{command, succeed};
+use crate::votes::votes;
 
 /// It is killed when it is dropped.
 struct Running {
@@ -115,7 +117,11 @@ fn an_archive_fills_in_what_a_kill_damage_and_refused_writes_cost_and_outlasts_i
         );
         assert_eq!(run("audit chain")["reaches_first"], true);
     }
-    let logged = succeed(dir, "audit log --network network.toml --saved second");
+    let logged = not_checked(
+        dir,
+        "audit log --network network.toml --saved second",
+        "no authority's checkpoint",
+    );
     assert_eq!(
         logged["from"],
         second.await_json("/v1/archive", |_| true)["oldest"]
@@ -233,4 +239,32 @@ fn an_archive_gets_what_another_has_from_before_a_hole() {
     let new = Running::start(dir, &format!("--dir new --also-from {}", old.url));
     let summary = new.await_json("/v1/archive", |it| it["lists"] == 6);
     assert_eq!(summary["missing"], json!([[3, 3], [6, 7]]));
+}
+
+#[test]
+fn an_archive_copies_both_sides_of_a_split_from_another() {
+    let net = TestNetwork::new(system_time() - PERIOD * 20, PERIOD);
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    fs::write(dir.join("network.toml"), net.network.file().to_toml()).unwrap();
+    let store = Store::open(&dir.join("old"), net.network.clone()).unwrap();
+    let mut lists = Vec::new();
+    // By period and the parent's place. The second of period 2 has a child of its own.
+    for (period, parent) in [(1, 9), (2, 0), (2, 0), (3, 1), (3, 2), (4, 3)] {
+        let flags = Flags::from_bits_retain(lists.len() as u8);
+        let evidence = votes(&net, Period(period), lists.get(parent), flags, |_, _| {});
+        let mut body = net.body(Period(period), lists.get(parent), vec![testing::entry(1)]);
+        body.votes = evidence.votes_digest();
+        let list = net.sign(body);
+        store.add(&list).unwrap();
+        store
+            .add_votes(list.id(), &binary::seal(&evidence))
+            .unwrap();
+        lists.push(list);
+    }
+    drop(store);
+    let old = Running::start(dir, "--dir old");
+    let new = Running::start(dir, &format!("--dir new --also-from {}", old.url));
+    let summary = new.await_json("/v1/archive", |it| it["with_votes"] == 6);
+    assert_eq!(summary["splits"], json!([2, 3]));
 }

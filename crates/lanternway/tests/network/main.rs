@@ -33,3 +33,5 @@ mod support;
 mod unread_logs;
 mod up;
 mod volumes;
+#[path = "../support/votes.rs"]
+mod votes;

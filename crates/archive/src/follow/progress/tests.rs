@@ -91,7 +91,7 @@ fn votes_are_overdue_until_a_quorum_has_denied_having_them() {
         miss_all(&mut progress, source, false, now);
     }
     for source in &sources[..6] {
-        assert_eq!(progress.overdue().count(), 47);
+        assert_eq!(progress.overdue().count(), 59);
         miss_all(&mut progress, source, true, now);
     }
     assert_eq!(progress.overdue().count(), 0);

@@ -6,12 +6,13 @@ use lanternway_format::{Document, Entry, Role};
 use tempfile::TempDir;
 
 use super::*;
+use crate::Store;
 
 /// Period 1 begins at midnight on 4 January 2027.
 struct Scene {
     net: TestNetwork,
     store: Arc<Store>,
-    index: Index,
+    shared: Shared,
     _folder: TempDir,
 }
 
@@ -26,12 +27,11 @@ impl Scene {
             .valid_after(Period(1))
             .since(midnight);
         let net = TestNetwork::new(midnight - early, hour);
-        let store = Arc::new(Store::open(folder.path(), net.network.clone()).unwrap());
-        let index = Index::new(folder.path(), store.clone());
+        let shared = Shared::open(folder.path(), net.network.clone(), Vec::new()).unwrap();
         Self {
             net,
-            store,
-            index,
+            store: shared.store.clone(),
+            shared,
             _folder: folder,
         }
     }
@@ -56,8 +56,8 @@ impl Scene {
     }
 
     fn totals(&self, query: &str) -> Result<Vec<u8>, Refusal> {
-        while self.index.advance().unwrap() {}
-        totals(&self.index, self.net.network.schedule(), query)
+        while self.shared.index.advance().unwrap() {}
+        Ok(totals(&self.shared, query)?.0)
     }
 }
 
@@ -98,7 +98,7 @@ fn totals_add_up_each_group_and_leave_caches_out() {
 }
 
 #[test]
-fn totals_take_dates_times_and_periods_and_leave_out_lists_that_were_passed_over() {
+fn totals_take_dates_times_and_periods_and_have_lists_that_were_passed_over() {
     let scene = Scene::new();
     let chain = scene.add([23, 24, 25, 48, 49], None);
     let relays = |query| column(&scene.totals(query), "relays");
@@ -108,7 +108,7 @@ fn totals_take_dates_times_and_periods_and_leave_out_lists_that_were_passed_over
         ["24", "25"]
     );
     scene.add([50, 51], Some(&chain[3]));
-    assert_eq!(relays("from=48"), ["48", "50", "51"]);
+    assert_eq!(relays("from=48"), ["48", "49", "50", "51"]);
     for query in ["from=monday", "from=2&until=1", "from=1&from=2", "every=2"] {
         assert_eq!(scene.totals(query).unwrap_err().0, StatusCode::BAD_REQUEST);
     }
@@ -118,8 +118,8 @@ fn totals_take_dates_times_and_periods_and_leave_out_lists_that_were_passed_over
 fn totals_are_refused_while_some_lists_are_not_indexed() {
     let scene = Scene::new();
     scene.add(1..=70, None);
-    assert!(scene.index.advance().unwrap());
-    let refused = totals(&scene.index, scene.net.network.schedule(), "");
+    assert!(scene.shared.index.advance().unwrap());
+    let refused = totals(&scene.shared, "");
     assert_eq!(refused.unwrap_err().0, StatusCode::SERVICE_UNAVAILABLE);
 }
 
@@ -128,19 +128,19 @@ fn a_date_gives_the_list_in_use_and_never_the_one_before_a_hole() {
     let scene = Scene::new();
     let chain = scene.add([2, 3, 25], None);
     scene.add([30], Some(&scene.sign(27, chain.last(), Vec::new())));
-    let periods = |query| column(&relays(&scene.store, query), "period");
+    let periods = |query| column(&relays(&scene.shared, query), "period");
     assert_eq!(periods("at=2027-01-05"), ["25"; 25]);
     assert_eq!(periods("at=4"), ["3"; 3]);
     assert_eq!(periods("nickname=RELAY29"), ["30"]);
     for query in ["at=1", "at=27", "at=31", "at=2020-01-01"] {
         assert_eq!(
-            relays(&scene.store, query).unwrap_err().0,
+            relays(&scene.shared, query).unwrap_err().0,
             StatusCode::NOT_FOUND,
             "{query}"
         );
     }
     assert_eq!(
-        relays(&scene.store, "limit=5").unwrap_err().0,
+        relays(&scene.shared, "limit=5").unwrap_err().0,
         StatusCode::BAD_REQUEST
     );
 }
@@ -151,7 +151,21 @@ fn a_contact_stays_text_in_one_cell() {
     entry.profile.contact = Some(r#"=SUM(1,"2")"#.parse().unwrap());
     scene.store.add(&scene.sign(1, None, vec![entry])).unwrap();
     assert_eq!(
-        column(&relays(&scene.store, ""), "contact"),
+        column(&relays(&scene.shared, ""), "contact"),
         [r#"'=SUM(1,"2")"#]
     );
+}
+
+#[test]
+fn a_contact_starts_no_formula_whichever_sign_splits_the_cells() {
+    let (scene, mut entry) = (Scene::new(), testing::entry(0));
+    let contact = r#"ops-1@example.org;=1+1;"+2| -3,@A1:＝4 ;; =5"#;
+    entry.profile.contact = Some(contact.parse().unwrap());
+    scene.store.add(&scene.sign(1, None, vec![entry])).unwrap();
+    let shown = column(&relays(&scene.shared, ""), "contact").remove(0);
+    assert!(shown.starts_with("ops-1@example.org;") && shown.replace('\'', "") == contact);
+    for separator in [';', ',', '|', ' ', ':'] {
+        let mut cells = shown.split(separator).map(|it| it.trim_matches([' ', '"']));
+        assert!(!cells.any(|it| it.starts_with(FORMULA_SIGNS)), "{shown}");
+    }
 }

@@ -4,8 +4,9 @@ use std::fs;
 use std::net::TcpListener;
 use std::time::Duration;
 
+use lanternway_archive::Store;
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Document, Period, Timestamp};
+use lanternway_format::{Document, Fallback, Flags, Period, Timestamp, binary};
 use lanternway_net::{http, system_time};
 use serde_json::json;
 use tempfile::TempDir;
@@ -13,6 +14,8 @@ use tempfile::TempDir;
 use super::Running;
 use crate::net::{await_some, request};
 use crate::stand_in::StandIn;
+use crate::support::succeed;
+use crate::votes::votes;
 
 const PERIOD: Duration = Duration::from_secs(20);
 
@@ -193,4 +196,51 @@ fn a_source_whose_signatures_show_the_list_held_is_asked_for_no_snapshot_and_one
     archive.await_json("/v1/archive", |it| {
         it["newest"] == 3 && it["splits"] == json!([2])
     });
+}
+
+#[test]
+fn an_archive_and_an_audit_ask_a_fallback_that_only_the_list_names() {
+    let (scene, fallback) = (
+        Scene::new(system_time() - PERIOD * 3, Vec::new()),
+        StandIn::start(2, 404),
+    );
+    let first = scene.publish(1..=1).remove(0);
+    let mut body = scene.net.body(Period(2), Some(&first), Vec::new());
+    let Fallback { url, keys } = fallback.url.clone().try_into().unwrap();
+    body.fallbacks.insert(url, keys);
+    let second = scene.net.sign(body);
+    (scene.authorities.iter()).for_each(|it| it.serve_newest(&second));
+    fallback.serve("/v1/before/2", lanternway_codec::encode(None, &first));
+    scene
+        .start("")
+        .await_json("/v1/archive", |it| it["lists"] == 2);
+    succeed(
+        scene.folder.path(),
+        "audit chain --network network.toml --to 1",
+    );
+}
+
+#[test]
+fn stored_votes_that_are_of_no_use_are_not_served_and_are_fetched_again() {
+    let scene = Scene::new(system_time() - PERIOD * 3, Vec::new());
+    let (net, folder) = (&scene.net, scene.folder.path().join("archive"));
+    let mut evidence = votes(net, Period(1), None, Flags::VALID, |_, _| {});
+    let mut body = net.body(Period(1), None, Vec::new());
+    body.votes = evidence.votes_digest();
+    let (list, whole) = (net.sign(body), binary::seal(&evidence));
+    evidence.votes[0].content = "other".into();
+    let store = Store::open(&folder, net.network.clone()).unwrap();
+    store.add(&list).unwrap();
+    store
+        .add_votes(list.id(), &binary::seal(&evidence))
+        .unwrap();
+    drop(store);
+
+    let archive = scene.start("");
+    archive.await_json("/v1/archive", |it| it["with_votes"] == 0);
+    assert_eq!(archive.get("/v1/evidence/1").0, 404);
+    scene.authorities[3].serve("/v1/evidence/1", whole.clone());
+    archive.await_json("/v1/archive", |it| it["with_votes"] == 1);
+    let store = Store::read(&folder, net.network.clone()).unwrap();
+    assert_eq!(store.votes(list.id()), Some(whole));
 }
