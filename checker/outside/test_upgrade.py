@@ -255,7 +255,7 @@ def test_the_upgrade_notices_each_restored_backup_and_nothing_else(bare: Testnet
         net.up("--period", "8s", "--relays", "20", "--caches", "1")
         net.on_time(net.next_round(), net.authorities)
     # No vote follows the backups, so peers can't expose them.
-    restores = ["cp backup/data/records.redb data/", "cp -a backup/. .", "cp -r backup/. ."]
+    restores = ["cp backup/data/records.* data/", "cp -a backup/. .", "cp -r backup/. ."]
     restored = net.authorities[: len(restores)]
     for node in restored:
         for folder in ("keys", "data"):
@@ -267,7 +267,7 @@ def test_the_upgrade_notices_each_restored_backup_and_nothing_else(bare: Testnet
     for seat, node in enumerate(net.authorities):
         node.kill() if seat % 2 else node.reboot()
     for node, command in zip(restored, restores, strict=True):
-        subprocess.run(command.split(), cwd=node.home, check=True)
+        subprocess.run(command, shell=True, cwd=node.home, check=True)
     for node in net.authorities:
         upgrade(net, node)
     wait_for("all nine to sign", lambda: all(node.document(net.current() + 1) for node in net.authorities))
