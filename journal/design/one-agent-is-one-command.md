@@ -25,7 +25,7 @@ A first version still overtook a farewell that came two seconds after the start,
 
 ## Revisions that are ahead of the time
 
-After a revocation a key's revisions are 400 days ahead, and two folders can't order their commands by the time.
+After a revocation a key's revisions are years ahead, and two folders can't order their commands by the time.
 
 | Option, each only reasoned but the last | Verdict |
 |---|---|
@@ -36,6 +36,21 @@ After a revocation a key's revisions are 400 days ahead, and two folders can't o
 
 No command signs more than 64 above the last receipt. A command's first receipt is above every earlier receipt, so its second upload, 64 higher, is above all that earlier commands have signed.
 Nothing counts on from a second upload that got no receipt, and the folder doesn't note it, or two failures in a row would reach further than the next command.
+
+## The lead of a voiding
+
+Each authority added a year for each voiding in its own file, and the agent took the median of the first five. So a roll-out gave either lead by chance, and undoing a voiding lowered it for all.
+
+| Option | Verdict |
+|---|---|
+| Take only a lead that five tell | Built. It orders a roll-out, but signs nothing while one is half done and some authorities are down |
+| Take only a lead that six tell | It would also hold against two liars, but needs one more answer for every upload. Not built |
+| Each authority stores the highest lead that it has told | A newcomer after an undone voiding would tell another for ever, and four of them would stop all uploads. Only reasoned |
+| Count the list's `voided` lines | They come and go with the majority of a round's votes, and end after their periods. Only reasoned |
+| The annex remembers each run that a list has named | Built, in merge version 8. All switch with one list, and nothing falls |
+
+A lead that never falls is then unknown to the offline machine, whose file lacks undone voidings. Each would have cost every later key a year of revisions.
+So a key's last revision now lies beyond the greatest lead, and no voiding shortens a key's life. The price is that a revocation puts revisions ahead for 33 years in place of 400 days, which the second upload makes bearable.
 
 ## What is left
 

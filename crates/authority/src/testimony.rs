@@ -7,7 +7,8 @@ use std::{net::IpAddr, sync::Arc};
 
 use bytes::Bytes;
 use http::{Response, StatusCode};
-use lanternway_format::{Digest, Period, Testimony, ToldTime, revision};
+use lanternway_format::{Digest, Period, Testimony, ToldTime};
+use lanternway_merge::revision_lead;
 use lanternway_server::{Archive, Courier, Gate, text_reply};
 use tokio_util::sync::CancellationToken;
 
@@ -72,9 +73,13 @@ impl Testimonies {
             return text_reply(StatusCode::SERVICE_UNAVAILABLE, cause);
         };
         let (network, in_use) = (&self.state.network, self.archive.document_in_use());
+        let lead = revision_lead(
+            network,
+            self.archive.newest().as_ref().map(|it| &**it.body()),
+        );
         let told = ToldTime {
             time: then.wall + since_boot().saturating_sub(then.monotonic),
-            lead_s: revision::lead(network).as_secs() as u32,
+            lead_s: lead.as_secs() as u32,
             in_use: in_use.map_or(Period(0), |it| it.period()),
         };
         binary_reply(told.sign(network, &self.state.signer.borrow(), nonce))

@@ -37,6 +37,7 @@ mod merkle;
 mod mirror_url;
 mod network;
 pub mod parts;
+mod past_voidings;
 #[cfg(feature = "patterns")]
 pub mod patterns;
 mod random;

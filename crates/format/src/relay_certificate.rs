@@ -36,13 +36,10 @@ impl RelayCertificate {
     /// The revisions that belong to a key which is made `now`, and to no earlier one. The key may sign lower ones too.
     ///
     /// They lie beyond the time at which any earlier key expires, so `remembered`, which is the last revision of the
-    /// latest key, matters only if that was made within 18 hours.
-    pub fn revisions_after(
-        network: &Network,
-        now: Timestamp,
-        remembered: u32,
-    ) -> RangeInclusive<u32> {
-        let above = revision::at(now + revision::lead(network) + Self::MAX_LIFE).max(remembered);
+    /// latest key, matters only if that was made within 18 hours. They do so whatever the network's lead, since the
+    /// offline machine knows neither of later voidings nor of undone ones.
+    pub fn revisions_after(now: Timestamp, remembered: u32) -> RangeInclusive<u32> {
+        let above = revision::at(now + revision::MAX_LEAD + Self::MAX_LIFE).max(remembered);
         above.saturating_add(1)..=above.saturating_add(1 << 16)
     }
 

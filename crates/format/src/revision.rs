@@ -26,17 +26,22 @@ pub fn time_of(revision: u32) -> Option<Timestamp> {
 const LEAD_OF_A_VOIDING: Duration = Duration::from_secs(366 * 86_400);
 
 /// Later ones add nothing, so that revisions last until 2074.
-const MAX_LEADING_VOIDINGS: usize = 32;
+pub const MAX_LEADING_VOIDINGS: usize = 32;
 
 /// No network's [`lead`] is longer.
 pub const MAX_LEAD: Duration = LEAD_OF_A_VOIDING.saturating_mul(MAX_LEADING_VOIDINGS as u32);
 
-/// How far revisions are ahead of the authorities' clocks.
+/// How far revisions are ahead of the authorities' clocks, as far as the network file tells.
 ///
 /// Clocks that used future periods have told agents that time, and revisions must not fall when the clocks are put
 /// right. A fixed step needs no line in the network file, and is the same for every operator.
 pub fn lead(network: &Network) -> Duration {
-    LEAD_OF_A_VOIDING * network.file().void.len().min(MAX_LEADING_VOIDINGS) as u32
+    lead_of(network.file().void.len())
+}
+
+/// The [`lead`] after so many voidings.
+pub fn lead_of(voidings: usize) -> Duration {
+    LEAD_OF_A_VOIDING * voidings.min(MAX_LEADING_VOIDINGS) as u32
 }
 
 #[cfg(test)]

@@ -77,6 +77,9 @@ pub(crate) fn draft<'a>(
     }
     if version >= Version::V7 {
         record_tenure(network, &old, &mut body);
+        if version >= Version::V8 {
+            crate::voidings::remember(&old, &mut body);
+        }
         left::merge(&old, &mut body);
     }
     body.position_weights = position_weights(&body.entries);

@@ -44,7 +44,7 @@ pub use quiet::QuietVotes;
 pub use random::Draw;
 pub use tenure::record_tenure;
 pub use versions::{MERGE_VERSION, MergeOffer, Version};
-pub use voidings::{may_name_void, void_to_name};
+pub use voidings::{may_name_void, revision_lead, void_to_name};
 pub use vote::{
     Newcomer, Place, Revisions, Settings, Vote, VoteError, VoteParts, continues, place,
 };

@@ -21,7 +21,8 @@ pub enum Version {
     V6 = 6,
     /// Those of release 0.6. They too add only what readers of earlier releases carry unread.
     V7 = 7,
-    /// Those of release 0.7. A relay keeps its place on a crowded address through an outage.
+    /// Those of release 0.7. A relay keeps its place on a crowded address through an outage, and the annex
+    /// remembers voidings.
     V8 = 8,
 }
 

@@ -6,7 +6,7 @@ use lanternway_format::{
     Body, Entry, Height, Period, Role, SignedDescriptor, UnverifiedDocument, VoidPeriods,
     admission::params::Rules, testing,
 };
-use lanternway_merge::{Opinion, Version, Vote, merge_by};
+use lanternway_merge::{Opinion, Version, Vote, merge_by, revision_lead};
 use world::{DOWN, UP, World, ballots, newcomer};
 
 impl World {
@@ -190,6 +190,43 @@ fn void_periods_are_recorded_while_a_majority_names_them_with_the_height_of_the_
         (read.unwrap().unverified_body().voidings.0.get(&void)).map(|it| it.0)
     });
     assert_eq!(seen, [None, Some(3), Some(3), Some(3), None]);
+}
+
+#[test]
+fn the_lead_of_revisions_rises_with_the_first_list_that_names_a_voiding_and_never_falls() {
+    let run = |first, last| VoidPeriods {
+        first: Period(first),
+        last: Period(last),
+    };
+    let (mut world, void) = (World::new([]), run(500, 600));
+    world.only = Some(Version::V8);
+    let files = [vec![], vec![void]].map(|runs| {
+        let period = std::time::Duration::from_secs(60);
+        testing::TestNetwork::with(
+            lanternway_format::Timestamp(1_800_000_000_000),
+            period,
+            |it| it.void = runs,
+        )
+        .network
+    });
+    let days = [3, 4, 6, 3, 0].map(|naming| {
+        let mut votes = vec![world.vote(Vec::new()); 6];
+        (votes[..naming].iter_mut()).for_each(|it| it.settings.void = [void].into());
+        world.advance(&votes);
+        let read =
+            UnverifiedDocument::parse(world.parent.text(), &world.parent.annex_text()).unwrap();
+        (files.each_ref())
+            .map(|it| revision_lead(it, Some(read.unverified_body())).as_secs() / 86_400)
+    });
+    assert_eq!(days, [[0; 2], [366; 2], [366; 2], [366; 2], [366; 2]]);
+
+    // A voiding from before version 8, which no vote names any more, still counts.
+    let mut late = Body::clone(world.parent.unverified_body());
+    (late.period, late.unknown_annex_lines) = (Period(700), Vec::new());
+    assert_eq!(
+        revision_lead(&files[1], Some(&late)).as_secs(),
+        366 * 86_400
+    );
 }
 
 #[test]

@@ -79,17 +79,13 @@ impl Credentials {
     pub fn reminder(&self, now: AuthoritiesTime) -> Option<String> {
         let (signing, certificate) = (self.signing.as_ref()?, self.key.certificate()?);
         let used_up = now.time + now.until(certificate.last_revision);
-        let (end, event, remark) = match used_up < certificate.expires {
-            true => (
-                used_up,
-                "runs out of revisions",
-                " and the current network file",
-            ),
-            false => (certificate.expires, "expires", ""),
+        let (end, event) = match used_up < certificate.expires {
+            true => (used_up, "runs out of revisions"),
+            false => (certificate.expires, "expires"),
         };
         (now.time < end && end.since(now.time) <= signing.notice()).then(|| {
             format!(
-                "the signing key {event} in {}, at {end}; make a new one with `lanternway relay-keys renew`{remark}",
+                "the signing key {event} in {}, at {end}; make a new one with `lanternway relay-keys renew`",
                 Span::between(now.time, end)
             )
         })
@@ -240,9 +236,15 @@ mod tests {
             let revision = lanternway_format::revision::at(time + lead * day);
             key.reminder(AuthoritiesTime { time, revision })
         };
-        assert_eq!((reminder(59, 0), reminder(3, 366)), (None, None));
+        // A key of release 0.6 is as near its last revision after one voiding as this one is after the most.
+        let most = 32 * 366;
+        assert_eq!((reminder(59, most), reminder(3, most + 366)), (None, None));
         assert!(reminder(61, 0).unwrap().contains("expires in"));
-        assert!(reminder(5, 366).unwrap().contains("runs out of revisions"));
+        assert!(
+            reminder(5, most + 366)
+                .unwrap()
+                .contains("runs out of revisions")
+        );
     }
 
     #[test]

@@ -89,7 +89,7 @@ impl Master {
     ) -> Result<RelayCertificate, FileError> {
         let earlier = self.certified;
         let (first, last) =
-            RelayCertificate::revisions_after(network, now, earlier.last_revision).into_inner();
+            RelayCertificate::revisions_after(now, earlier.last_revision).into_inner();
         // Nothing could outrank this key or any later one.
         if last == u32::MAX {
             let cause = format!("no revisions are left at {now}; check the clock");

@@ -232,6 +232,7 @@ fn as_version_6(mut body: Body) -> Body {
 /// A body without what version 8 adds.
 fn as_version_7(mut body: Body) -> Body {
     body.merge_version = 7;
+    (body.unknown_annex_lines).retain(|line| !line.starts_with("voiding "));
     body.commit_to_parts();
     body
 }

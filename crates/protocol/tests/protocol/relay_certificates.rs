@@ -23,7 +23,7 @@ fn rig(merge_version: u32) -> Rig {
 /// The key that was made on this day of the last month, by a machine that remembers nothing.
 fn certificate(rig: &Rig, issuer: u64, day: u32, expires: Timestamp) -> RelayCertificate {
     let made = rig.time() - (30 - day) * DAY;
-    let last = *RelayCertificate::revisions_after(&rig.net.network, made, 0).end();
+    let last = *RelayCertificate::revisions_after(made, 0).end();
     let key = testing::key("signing", last.into()).public();
     let sign = |statement: &_| testing::key("relay", issuer).sign(statement);
     RelayCertificate::issue(&rig.net.network, key, last, expires, sign)
@@ -159,7 +159,7 @@ fn a_later_key_shuts_out_a_thief_who_has_used_up_the_relays_revisions_for_this_d
 #[test]
 fn a_new_key_can_sign_the_time_for_its_whole_life_and_outranks_one_of_the_same_second() {
     let rig = rig(7);
-    let after = |last| RelayCertificate::revisions_after(&rig.net.network, rig.time(), last);
+    let after = |last| RelayCertificate::revisions_after(rig.time(), last);
     assert!(*after(0).end() >= revision::at(rig.time() + RelayCertificate::MAX_LIFE));
     assert!(after(*after(0).end()).start() > after(0).end());
 }
