@@ -9,13 +9,16 @@ use lanternway_net::Clock;
 
 use crate::{
     Config,
-    files::voids,
+    files::{id_files, voids},
     store::{self, Store},
 };
 
 /// Checks all of a configuration but its ports and its rights to folders, and changes nothing. Returns it with what a start would only warn of.
 pub fn check(config_file: &Path) -> Result<(Config, Vec<String>), FileError> {
     let (config, network) = read(config_file)?;
+    // A start would go on without its sanctions, which nobody intends.
+    (config.reject_files.iter().chain(&config.bad_exits_files))
+        .try_for_each(|it| id_files::check(it))?;
     let keyring = Keyring::new(&config.keys);
     let identity = own_signer(&keyring, &config)?.identity;
     Store::check_pledges(&config.keys)?;

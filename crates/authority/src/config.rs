@@ -1,7 +1,6 @@
 //! An authority's configuration file.
 
 mod apart;
-mod id_files;
 mod params;
 
 use std::{
@@ -59,7 +58,7 @@ pub struct Config {
     /// Relays that get `BadExit`.
     #[serde(default, skip_serializing_if = "Patterns::is_unset")]
     pub bad_exits: Patterns,
-    /// Files of ids, which [`load`](Self::load) adds to `reject`.
+    /// Files of ids, which a running authority adds to `reject`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reject_files: Vec<PathBuf>,
     /// The same for `bad_exits`.
@@ -141,17 +140,12 @@ impl Config {
             ("bandwidth_file", config.bandwidth_file.as_mut()),
         ];
         config::resolve_paths(path, paths)?;
-        for (key, files, patterns) in [
-            ("reject_files", &mut config.reject_files, &mut config.reject),
-            (
-                "bad_exits_files",
-                &mut config.bad_exits_files,
-                &mut config.bad_exits,
-            ),
+        for (key, files) in [
+            ("reject_files", &mut config.reject_files),
+            ("bad_exits_files", &mut config.bad_exits_files),
         ] {
             for file in files {
-                config::resolve_paths(path, [(key, Some(&mut *file))])?;
-                id_files::add(file, patterns)?;
+                config::resolve_paths(path, [(key, Some(file))])?;
             }
         }
         config.respell_releases();

@@ -1,79 +1,95 @@
 //! Takes up changes to the operator's files, and saves the uptime history.
 //!
-//! A file that can't be read is named in the log and the status, and its last good content stays.
+//! A file that can't be read is named in the log and the status, and its last good content stays. Each file and
+//! folder has an [errand] of its own, so that none waits for another's disk.
 
+mod data;
+mod errand;
 mod history;
+pub mod id_files;
 mod keys;
 mod network;
 mod next_start;
+mod orders;
 mod room;
 mod scanner;
 mod version;
 pub mod voids;
 
 use std::{
-    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use lanternway_files::{config::FileError, merge_order, order::Order};
-use lanternway_format::{Body, MergeOrder, Period};
+use lanternway_files::config::FileError;
+use lanternway_format::{Body, Period};
 use lanternway_judge::Policy;
-use lanternway_merge::plan_after;
-use lanternway_monitor::record::{CONFIGURATION, ROOM};
-use lanternway_protocol::Input;
+use lanternway_monitor::NoPass;
+use lanternway_monitor::record::{
+    BAD_EXITS_FILES, BANDWIDTH_FILE, CONFIGURATION, EVIDENCE, HUNG_DATA, HUNG_KEYS, NETWORK_FILE,
+    REJECT_FILES,
+};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
 use self::{
-    history::HistoryFile, keys::KeyFolder, network::NetworkFile, scanner::Scanner,
-    version::LastRead,
+    data::DataFolder,
+    errand::{Errand, Reader},
+    id_files::IdFiles,
+    keys::KeyFolder,
+    network::NetworkFile,
+    orders::Orders,
+    scanner::Scanner,
 };
-use crate::{Config, inbox::Source, link::Links, state::State};
+use crate::{Config, link::Links, state::State};
 
 pub struct Files {
     state: Arc<State>,
     links: Arc<Links>,
     config_file: PathBuf,
-    started_with: Config,
-    config_read: LastRead,
-    /// The files of ids that the configuration names.
-    id_files_read: BTreeMap<PathBuf, LastRead>,
+    started_with: Arc<Config>,
+    config_reader: Reader<Config>,
+    reject_files: IdFiles,
+    bad_exits_files: IdFiles,
     addresses: watch::Sender<next_start::Addresses>,
-    network: NetworkFile,
+    network: Errand<NetworkFile>,
     scanner: Scanner,
-    keys: KeyFolder,
-    history: HistoryFile,
-    order_given: Option<MergeOrder>,
+    keys: Errand<(KeyFolder, Orders)>,
+    data: Errand<DataFolder>,
+    evidence: Errand<()>,
+    next_start: Errand<()>,
     /// That of the list against which the sanctions were last checked.
     checked_period: Option<Period>,
     list: watch::Receiver<Option<Arc<Body>>>,
 }
 
 impl Files {
-    /// Reads the history and the bandwidth file, so that the first vote has them.
+    /// Reads every file that answers, so that the first vote has it.
     pub fn open(state: Arc<State>, links: Arc<Links>, config_file: &Path) -> Self {
-        let started_with = Config::clone(&state.config.borrow());
+        let started_with = state.config.borrow().clone();
         if let Err(error) = state.network.check_all_reachable() {
             warn!("{}: {error}", started_with.network.display());
         }
+        let keys = &started_with.keys;
+        let orders = Orders::new(state.clone(), keys.clone());
         let mut files = Self {
             list: state.list.subscribe(),
+            keys: Errand::new((KeyFolder::new(keys.clone()), orders)),
+            network: Errand::new(NetworkFile::new(&started_with)),
+            data: Errand::new(DataFolder::open(state.clone(), &started_with)),
+            evidence: Errand::default(),
+            next_start: Errand::default(),
             state,
             links,
             config_file: config_file.into(),
-            keys: KeyFolder::new(started_with.keys.clone()),
-            network: NetworkFile::new(&started_with),
-            history: HistoryFile::new(&started_with.data_dir),
             started_with,
-            config_read: LastRead::default(),
-            id_files_read: BTreeMap::new(),
+            config_reader: Reader::default(),
+            reject_files: IdFiles::default(),
+            bad_exits_files: IdFiles::default(),
             addresses: watch::Sender::default(),
             scanner: Scanner::default(),
             checked_period: None,
-            order_given: None,
         };
         files.poll();
         files
@@ -81,29 +97,71 @@ impl Files {
 
     pub async fn watch(mut self) {
         let interval = (self.state.network.schedule().length / 20).min(Duration::from_secs(1));
-        let (running, state) = (self.started_with.clone(), self.state.clone());
+        let (running, state) = (Config::clone(&self.started_with), self.state.clone());
         let lookups = next_start::keep_addresses(running, state, self.addresses.clone());
         let polls = async {
             loop {
                 tokio::time::sleep(interval).await;
                 self.poll();
-                self.save_history();
             }
         };
         tokio::join!(lookups, polls);
     }
 
     fn poll(&mut self) {
-        if let Some(read) = self.history.read().transpose() {
-            let stored = self.state.record().note("uptime history", read);
-            if let Some(stored) = stored {
-                *self.state.history() = stored;
-            }
+        self.poll_keys();
+        self.poll_settings();
+        let (running, state) = (self.started_with.clone(), self.state.clone());
+        self.network.run(move |file| file.poll(&state));
+        if let Err(hang) = self.network.check(&running.network) {
+            self.state.record().note(NETWORK_FILE, Err::<(), _>(hang));
         }
+        self.data.run(DataFolder::poll);
+        (self.state.record()).note(HUNG_DATA, self.data.check(&running.data_dir));
+        // It may be a volume of its own, and a save that hangs can't report itself.
+        let votes = running.data_dir.join(lanternway_monitor::evidence::FOLDER);
+        let looked_at = votes.clone();
+        self.evidence.run(move |()| _ = looked_at.metadata());
+        if let Err(hang) = self.evidence.check(&votes) {
+            self.state.record().note(EVIDENCE, Err::<(), _>(hang));
+        }
+
+        let (state, file) = (self.state.clone(), self.config_file.clone());
+        let (next, addresses) = (
+            state.config.borrow().clone(),
+            self.addresses.borrow().clone(),
+        );
+        self.next_start.run(move |()| {
+            let start = next_start::check(&file, &running, &next, &addresses, &state);
+            state.record().note_next_start(start);
+        });
+        if self.next_start.check(&self.config_file).is_err() {
+            let cause = NoPass::not_checked("a look at one of its folders has not ended");
+            self.state.record().note_next_start(Err(cause));
+        }
+    }
+
+    fn poll_keys(&mut self) {
+        let state = self.state.clone();
+        self.keys.run(move |(folder, orders)| {
+            folder.poll(&state);
+            orders.poll();
+        });
+        (self.state.record()).note(HUNG_KEYS, self.keys.check(&self.started_with.keys));
+    }
+
+    fn poll_settings(&mut self) {
         let is_config_new = self.poll_config();
         let config = self.state.config.borrow().clone();
+        let is_config_new = is_config_new
+            | self.reject_files.poll(&config.reject_files)
+            | self.bad_exits_files.poll(&config.bad_exits_files);
+        (self.state.record()).note(REJECT_FILES, self.reject_files.check());
+        (self.state.record()).note(BAD_EXITS_FILES, self.bad_exits_files.check());
         if is_config_new | self.poll_bandwidth(&config) {
-            let policy = config.policy(self.scanner.measurements());
+            let mut policy = config.policy(self.scanner.measurements());
+            self.reject_files.add_to(&mut policy.reject);
+            self.bad_exits_files.add_to(&mut policy.bad_exits);
             self.state.policy.send_replace(Arc::new(policy));
         }
         let names = self.check_peer_names(&config);
@@ -114,43 +172,17 @@ impl Files {
             let sanctions = self.check_sanctions(&self.state.policy.borrow());
             self.state.record().note("sanctions", sanctions);
         }
-        self.network.poll(&self.state);
-        let running = &self.started_with;
-        let (file, addresses) = (&self.config_file, self.addresses.borrow().clone());
-        let start = next_start::check(file, running, &config, &addresses, &self.state);
-        self.state.record().note_next_start(start);
-        let entries = self.list.borrow().as_ref().map_or(0, |it| it.entries.len());
-        let identity = self.state.signer.borrow().identity;
-        let runtime_dir = crate::store::runtime_dir(running, &identity);
-        let room = room::check(&running.data_dir, &runtime_dir, entries);
-        self.state.record().note(ROOM, room);
-        self.keys.poll(&self.state);
-        if Order::Found.take(&self.started_with.keys) {
-            info!("its operator has told it that its seat has run on no other host");
-            (self.state.inbox).push(Source::Local, vec![Input::Found], None);
-        }
-        if Order::GoOn.take(&self.started_with.keys) {
-            warn!("its operator has told it to go on without any peers that it waits for");
-            (self.state.inbox).push(Source::Local, vec![Input::GoOnWithoutPeers], None);
-            self.state.told_to_go_on.cancel();
-        }
-        let order = self.poll_merge_order();
-        self.state.record().note("merge order", order);
     }
 
     fn poll_config(&mut self) -> bool {
-        let config = self.state.config.borrow().clone();
-        for file in config.reject_files.iter().chain(&config.bad_exits_files) {
-            let last_read = self.id_files_read.entry(file.clone()).or_default();
-            // They are read with the configuration.
-            if last_read.if_changed(file, |_| Ok::<_, ()>(())).is_some() {
-                self.config_read = LastRead::default();
-            }
-        }
-        let Some(loaded) = self.config_read.if_changed(&self.config_file, Config::load) else {
+        let (reader, file) = (&mut self.config_reader, &self.config_file);
+        let loaded = reader.read(file, Config::load);
+        // A failed read is repeated, so no news of the file means that the last was good.
+        let loaded = reader.check(file).and(loaded.transpose());
+        if reader.is_running() && loaded.is_ok() {
             return false;
-        };
-        let Some(config) = self.state.record().note(CONFIGURATION, loaded) else {
+        }
+        let Some(Some(config)) = self.state.record().note(CONFIGURATION, loaded) else {
             return false;
         };
         if config != **self.state.config.borrow() {
@@ -175,7 +207,7 @@ impl Files {
         let path = config.bandwidth_file.as_deref();
         let outcome = self.scanner.poll(path, self.state.clock.now());
         let outcome = outcome.and_then(|()| self.check_coverage(path));
-        self.state.record().note("bandwidth file", outcome);
+        self.state.record().note(BANDWIDTH_FILE, outcome);
         let before = self.state.policy.borrow().measurements.clone();
         before.as_ref().map(Arc::as_ptr) != self.scanner.measurements().as_ref().map(Arc::as_ptr)
     }
@@ -220,63 +252,5 @@ impl Files {
         let profiles = list.iter().flat_map(|body| &body.entries);
         (policy.check_sanctions(profiles.map(|entry| &entry.profile)))
             .map_err(|cause| FileError::new(&self.config_file, cause))
-    }
-
-    fn poll_merge_order(&mut self) -> Result<(), FileError> {
-        let (path, network) = (
-            merge_order::installed_path(&self.started_with.keys),
-            &self.state.network,
-        );
-        if !path.exists() {
-            if self.order_given.take().is_some() {
-                info!("its merge order was deleted");
-                (self.state.inbox).push(Source::Local, vec![Input::MergeOrder(None)], None);
-            }
-            return Ok(());
-        }
-        let order = merge_order::read(&path, network)?;
-        let list = self.list.borrow().clone();
-        let trust = self.state.record().trust.clone();
-        let committee = (list.as_ref()).and_then(|list| trust.committee_at(list.epoch()));
-        let committee = committee.unwrap_or(trust.committee());
-        let approved = order.as_approved_by(committee, network.id());
-        let plan = plan_after(list.as_deref());
-        match (plan.allows(&approved, committee)).and(plan.check_return(order.version)) {
-            Err(lanternway_format::OrderError::CarriedOut) => return Ok(()),
-            // Without a document we can't tell yet, and each vote checks the order anew.
-            Err(cause) if list.is_some() => return Err(FileError::new(&path, cause.to_string())),
-            _ => {}
-        }
-        if list.is_some_and(|list| list.period >= order.until) {
-            return Err(FileError::new(
-                &path,
-                "it lapsed and was not carried out; delete it",
-            ));
-        }
-        if self.order_given.as_ref() != Some(&order) {
-            info!(version = order.version, "took up a merge order");
-            self.order_given = Some(order.clone());
-            self.state
-                .inbox
-                .push(Source::Local, vec![Input::MergeOrder(Some(order))], None);
-        }
-        Ok(())
-    }
-
-    /// After a document rather than at the vote, when the round needs the disk.
-    fn save_history(&mut self) {
-        if !self.list.has_changed().unwrap_or(false) {
-            return;
-        }
-        let Some(body) = self.list.borrow_and_update().clone() else {
-            return;
-        };
-        let history = {
-            let mut history = self.state.history();
-            history.age_figures(|identity| body.entry(identity).is_some());
-            history.clone()
-        };
-        let saved = self.history.save(&history);
-        self.state.record().note("uptime history", saved);
     }
 }

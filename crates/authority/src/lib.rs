@@ -7,6 +7,7 @@
 //! | `links` | TLS to and from the other authorities |
 //! | `prober` | Probes relays, and fetches documents from other nodes' public ports |
 //! | `files` | Takes up changes to the configuration, keys and bandwidth file |
+//! | `evidence` | Stores the votes behind each document |
 //! | `log` | Keeps the log of all final documents, and recovers it from peers |
 //! | `monitor` | Makes the health page, status and metrics |
 //! | the caller's runtime | The public port, and nothing that a round waits for |

@@ -66,6 +66,16 @@ fn positive<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u32>, D
 
 fn amount<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
     let text = String::deserialize(deserializer).unwrap_or_default();
+    let unit = text
+        .trim()
+        .trim_start_matches(|it: char| !it.is_alphabetic());
+    // `ByteSize` ignores case, and would allow eight times as much.
+    if unit.ends_with('b') && unit.starts_with(char::is_uppercase) {
+        let cause = format!(
+            "expected an amount in bytes, and `{unit}` is a unit of bits; write \"2.5 TB\" for 20 terabits"
+        );
+        return Err(serde::de::Error::custom(cause));
+    }
     match text.trim().parse() {
         Ok(size) if MONTHLY_TRAFFIC.contains(&size) => Ok(Some(ByteSize::as_u64(&size))),
         _ => Err(serde::de::Error::custom(

@@ -7,19 +7,23 @@ use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
+use http::StatusCode;
 use lanternway_announce::{
     AddressError, Addresses, Agent, Description, Event, Margin, describe, set_addresses,
 };
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
 use lanternway_files::{FolderLock, create_dir, create_private_dir, keyring::Keyring};
-use lanternway_format::{Network, Role};
+use lanternway_format::{Network, Role, SecretKey};
 use lanternway_net::accept::listen_address;
-use lanternway_net::{Clock, Endpoint};
+use lanternway_net::seal::SealingKey;
+use lanternway_net::{Backoff, Clock, Endpoint};
 use lanternway_server::{
     Archive, ArchiveError, Checkup, Courier, Finding, Follower, Limits, Meter, PrivatePort, Server,
-    only_when_woken,
+    only_when_woken, text_reply,
 };
+use tokio::sync::watch;
 
 use crate::Config;
 use crate::cap::{Cap, Mode};
@@ -84,11 +88,11 @@ pub async fn check(config: &Config) -> Result<Vec<String>, CacheError> {
     Ok(Vec::from_iter(unlisted.map(|finding| finding.text)))
 }
 
-async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError> {
+fn prepare(config: Config, margin: Margin) -> Result<Cache, CacheError> {
     let network = Arc::new(lanternway_files::read_network(&config.network)?);
     // First, since it may be the parent of the other.
     create_private_dir(&config.keys)?;
-    let _lock = claim(&config.data_dir)?;
+    let lock = claim(&config.data_dir)?;
     for name in [KEY_FILE, lanternway_files::keyring::SEALING_KEY_FILE] {
         if let Some(damage) = set_aside_damaged_key(&config.keys.join(name))? {
             tracing::error!(
@@ -100,17 +104,28 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
     archive.keep_long_history();
     archive.build_ahead();
     let meter = Meter::default();
-    let cache = Cache {
+    Ok(Cache {
+        key: read_or_create_key(&config.keys.join(KEY_FILE))?,
+        sealing_key: lanternway_server::read_sealing_key(&Keyring::new(&config.keys))?.into(),
         cap: Cap::open(&config, network.schedule().length, meter.clone()),
         config,
         network,
         archive,
         meter,
         margin,
-    };
+        routes: watch::Sender::default(),
+        _lock: lock,
+    })
+}
+
+async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError> {
+    let cache = prepare(config, margin)?;
     let serve = async {
+        let mut port = bind(&cache).await?;
+        let _private_port = open_private_port(&cache).await?;
         loop {
-            open(&cache).await?;
+            let cap = serve_until_closed(&cache, port).await;
+            port = reopen(&cache, cap).await;
         }
     };
     tokio::select! {
@@ -127,10 +142,75 @@ struct Cache {
     meter: Meter,
     margin: Margin,
     cap: Option<Arc<Cap>>,
+    key: SecretKey,
+    sealing_key: Arc<SealingKey>,
+    /// Those of the latest opening, for the private port.
+    routes: watch::Sender<Option<Arc<Routes>>>,
+    _lock: FolderLock,
 }
 
-/// Returns only once a cap has closed the cache, and lets it open again.
-async fn open(cache: &Cache) -> Result<(), CacheError> {
+/// All that an opening needs, and may fail to get.
+struct Port {
+    server: Server,
+    listen: SocketAddr,
+    capacity_kb_s: u32,
+    addresses: Result<Addresses, Finding>,
+}
+
+async fn bind(cache: &Cache) -> Result<Port, CacheError> {
+    let config = &cache.config;
+    let listen = resolve(&config.listen).await?;
+    let limits = limits(config, cache.cap.as_deref());
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut server = Server::bind(listen, cache.archive.clone(), limits)
+        .map_err(|cause| CacheError::Listen {
+            address: listen,
+            cause,
+        })?
+        .with_key(cache.sealing_key.clone())
+        .behind(&config.proxies)
+        .with_cores(cores.min(USEFUL_CORES));
+    if cache.cap.is_some() {
+        server = server.with_meter(cache.meter.clone());
+    }
+    tracing::info!(listen = %server.local_addr(), identity = %cache.key.public(), sealing_key = %server.sealing_key(), "the cache is listening");
+    Ok(Port {
+        server,
+        listen,
+        capacity_kb_s: limits.capacity_kb_s,
+        addresses: public_addresses(&cache.network, config).await?,
+    })
+}
+
+/// Anyone could spend the cap on pages, so this alone stays open through a closing.
+async fn open_private_port(cache: &Cache) -> Result<Option<PrivatePort>, CacheError> {
+    let Some(endpoint) = &cache.config.private_listen else {
+        return Ok(None);
+    };
+    let (address, routes) = (resolve(endpoint).await?, cache.routes.subscribe());
+    let opened = PrivatePort::open(address, move |uri| match routes.borrow().clone() {
+        Some(routes) => routes.monitoring(uri.path()),
+        None => Some(text_reply(StatusCode::SERVICE_UNAVAILABLE, "starting")),
+    });
+    (opened.map(Some)).map_err(|cause| CacheError::Listen { address, cause })
+}
+
+/// A name server may be down just then, or the port in use. A cache that has started doesn't exit over that.
+async fn reopen(cache: &Cache, cap: &Cap) -> Port {
+    let mut retry = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
+    loop {
+        cap.until(|mode| mode != Mode::Closed).await;
+        let port = bind(cache).await;
+        (cap.obstacle).send_replace(port.as_ref().err().map(CacheError::to_string));
+        match port {
+            Ok(port) => return port,
+            Err(_) => tokio::time::sleep(retry.pause(rand::random())).await,
+        }
+    }
+}
+
+/// Returns only once a cap has closed the cache.
+async fn serve_until_closed(cache: &Cache, port: Port) -> &Cap {
     let Cache {
         config,
         network,
@@ -138,32 +218,21 @@ async fn open(cache: &Cache) -> Result<(), CacheError> {
         meter,
         margin,
         cap,
+        key,
+        ..
     } = cache;
-    let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
-    let sealing_key = lanternway_server::read_sealing_key(&Keyring::new(&config.keys))?;
-    let sealing_public = sealing_key.public();
-    let limits = limits(config, cap.as_deref());
-    let listen = resolve(&config.listen).await?;
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let server = Server::bind(listen, archive.clone(), limits)
-        .map_err(|cause| CacheError::Listen {
-            address: listen,
-            cause,
-        })?
-        .with_key(sealing_key)
-        .with_meter(meter.clone())
-        .behind(&config.proxies)
-        .with_cores(cores.min(USEFUL_CORES));
-    tracing::info!(listen = %server.local_addr(), identity = %key.public(), sealing_key = %sealing_public, "the cache is listening");
-
-    let addresses = public_addresses(network, config).await?;
+    let Port {
+        server,
+        listen,
+        capacity_kb_s: capacity,
+        addresses,
+    } = port;
     let nickname = config
         .nickname
         .unwrap_or_else(|| DEFAULT_NICKNAME.parse().expect("a nickname"));
     let current = addresses.as_ref().map_or(&[][..], Addresses::current);
-    let capacity = limits.capacity_kb_s;
     let mut descriptor = describe(Role::Cache, key.public(), nickname, current, capacity);
-    descriptor.profile.onion_key = sealing_public;
+    descriptor.profile.onion_key = server.sealing_key();
     let description = Description::from(descriptor);
     let status = Arc::new(Status {
         network_name: network.file().name.to_string(),
@@ -184,7 +253,7 @@ async fn open(cache: &Cache) -> Result<(), CacheError> {
     {
         status.checkup.expect_proxy();
     }
-    let agent = Agent::new(network.clone(), key, description.clone())
+    let agent = Agent::new(network.clone(), key.clone(), description.clone())
         .keeping(margin.clone())
         .through(Arc::new(meter.clone()));
     let (probes, probe_log) = (agent.responder(), agent.probe_log());
@@ -228,14 +297,7 @@ async fn open(cache: &Cache) -> Result<(), CacheError> {
         courier: Courier::of_a_cache().with_meter(meter.clone()),
         metrics: server.metrics(),
     });
-    let _private_port = match &config.private_listen {
-        Some(endpoint) => {
-            let (address, routes) = (resolve(endpoint).await?, routes.clone());
-            let opened = PrivatePort::open(address, move |uri| routes.monitoring(uri.path()));
-            Some(opened.map_err(|cause| CacheError::Listen { address, cause })?)
-        }
-        None => None,
-    };
+    cache.routes.send_replace(Some(routes.clone()));
     let upkeep = async {
         tokio::select! {
             never = follower.run() => never,
@@ -254,16 +316,13 @@ async fn open(cache: &Cache) -> Result<(), CacheError> {
             () = cap.until(|mode| mode == Mode::Closed) => cap,
         }
     };
-    let cap = tokio::select! {
+    tokio::select! {
         // First, so that a cache that starts at rest answers no probe.
         biased;
         cap = only_when_woken(closed) => cap,
         never = only_when_woken(upkeep) => match never {},
         never = server.serve(move |request| routes.clone().reply(request)) => match never {},
-    };
-    // Anyone could spend the cap on pages, so only the private port stays open.
-    cap.until(|mode| mode != Mode::Closed).await;
-    Ok(())
+    }
 }
 
 fn limits(config: &Config, cap: Option<&Cap>) -> Limits {
@@ -315,4 +374,32 @@ async fn public_addresses(
         )))),
         Err(error) => Err(CacheError::Address(error)),
     }
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_cache_that_cannot_reopen_says_why_and_tries_again_with_the_keys_that_it_had() {
+    use lanternway_format::testing::TestNetwork;
+
+    let folder = tempfile::tempdir().unwrap();
+    let net = TestNetwork::new(Clock::system().now(), Duration::from_secs(60));
+    std::fs::write(folder.path().join("n"), net.network.file().to_toml()).unwrap();
+    let mut ports = lanternway_testnet::Ports::default();
+    let address = ports.free().unwrap();
+    let text = "network = 'n'\nkeys = 'k'\ndata_dir = 'd'\nmonthly_traffic = '1 GB'";
+    let file = folder.path().join("cache.toml");
+    std::fs::write(&file, format!("{text}\nlisten = '{address}'")).unwrap();
+    let mut cache = prepare(Config::load(&file).unwrap(), Margin::default()).unwrap();
+    let cap = cache.cap.clone().unwrap();
+    std::fs::remove_dir_all(&cache.config.keys).unwrap();
+
+    // No host has this address.
+    let own = std::mem::replace(&mut cache.config.listen, "192.0.2.1:9".parse().unwrap());
+    let tried = tokio::time::timeout(Duration::from_secs(600), reopen(&cache, &cap)).await;
+    assert!(tried.is_err() && cap.mode() == Mode::Closed);
+    assert!(cap.findings()[0].text.contains("can't listen on 192.0.2.1"));
+    cache.config.listen = own;
+    let port = reopen(&cache, &cap).await;
+    assert_eq!(port.server.sealing_key(), cache.sealing_key.public());
+    assert_eq!(cap.mode(), Mode::Serving);
 }

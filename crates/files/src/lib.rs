@@ -14,6 +14,7 @@ mod folder_lock;
 #[cfg(feature = "operator")]
 pub mod founding;
 pub mod fs;
+mod housekeeping;
 #[cfg(feature = "operator")]
 pub mod keyring;
 #[cfg_attr(target_family = "wasm", expect(clippy::disallowed_methods))]
@@ -37,6 +38,7 @@ pub use draft::Draft;
 pub use folder::{AUTHORITY_RECORDS, check_not_an_authoritys, create_dir, create_private_dir};
 #[cfg(unix)]
 pub use folder_lock::FolderLock;
+pub use housekeeping::clear_away;
 pub use lock::Lock;
 #[cfg(unix)]
 pub use privacy::make_private;

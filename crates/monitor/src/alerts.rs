@@ -148,7 +148,7 @@ impl Alerts {
                     Level::Warning,
                     "it can't check that it could start by its changed configuration".into(),
                 ),
-                "bandwidth file" if !has_measurements => (
+                crate::record::BANDWIDTH_FILE if !has_measurements => (
                     Level::Warning,
                     "it has no usable bandwidth file, so it takes relays at their own word".into(),
                 ),

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use lanternway_files::{checked, config::FileError};
+use lanternway_files::{checked, clear_away, config::FileError};
 use lanternway_format::{Network, Period, Trust, binary};
 use lanternway_protocol::{Evidence, StartError, Stored, reserve_void_evidence};
 use lanternway_server::{Archive, HISTORY_DOCUMENTS, Text};
@@ -18,6 +18,9 @@ use tokio::time::timeout;
 
 use super::Merged;
 use crate::Observed;
+
+/// Its name in the data folder.
+pub const FOLDER: &str = "evidence";
 
 /// The most evidence for one period.
 pub const MAX_EVIDENCE_BYTES: usize = 256 << 20;
@@ -43,7 +46,7 @@ impl EvidenceFolder {
     /// The one in this data folder.
     pub fn new(data_dir: &Path) -> Arc<Self> {
         Arc::new(Self {
-            folder: data_dir.join("evidence"),
+            folder: data_dir.join(FOLDER),
             offered: Mutex::default(),
             searched: Mutex::default(),
             writing: Mutex::default(),
@@ -58,7 +61,7 @@ impl EvidenceFolder {
             for (period, evidence) in unsaved {
                 let saved = self.save(period, &binary::seal(&evidence), &archive.chain());
                 let mut record = state.record();
-                if record.note("evidence", saved).is_some() {
+                if record.note(crate::record::EVIDENCE, saved).is_some() {
                     record.unsaved_evidence.remove(&period);
                 }
                 drop(record);
@@ -191,19 +194,21 @@ impl EvidenceFolder {
         let failed = |error| FileError::new(&self.folder, error);
         lanternway_files::create_dir(&self.folder).map_err(failed)?;
         checked::write(&self.path(period), evidence)?;
-        self.prune(newest, chain).map_err(failed)
+        self.prune(newest, chain);
+        Ok(())
     }
 
     /// Only the `chain` counts, which is given newest first. Otherwise lists that were signed and never finished would
     /// crowd out published ones. So would periods after `newest`, which were signed under wrong clocks.
-    fn prune(&self, newest: Period, chain: &[Period]) -> std::io::Result<()> {
+    fn prune(&self, newest: Period, chain: &[Period]) {
         let mut sizes = BTreeMap::new();
-        for file in fs::read_dir(&self.folder)? {
-            let file = file?;
+        for file in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
             match file.file_name().to_string_lossy().parse() {
-                Ok(period) => drop(sizes.insert(Period(period), file.metadata()?.len())),
+                Ok(period) => {
+                    _ = sizes.insert(Period(period), file.metadata().map_or(0, |it| it.len()))
+                }
                 // Half written when the process was killed, or set aside as damaged.
-                Err(_) => fs::remove_file(file.path())?,
+                Err(_) => clear_away(&file.path()),
             }
         }
         sizes.retain(|period, _| *period <= newest);
@@ -219,10 +224,9 @@ impl EvidenceFolder {
         for (period, bytes) in sizes {
             total_bytes += bytes;
             if is_old(period) || total_bytes > MAX_FOLDER_BYTES {
-                fs::remove_file(self.path(period))?;
+                clear_away(&self.path(period));
             }
         }
-        Ok(())
     }
 
     fn path(&self, period: Period) -> PathBuf {
@@ -253,6 +257,21 @@ mod tests {
             .unwrap();
         evidence_folder.save(Period(172), b"votes", &chain).unwrap();
         assert!(kept().eq(170..=172));
+    }
+
+    #[test]
+    fn what_cannot_be_removed_neither_fails_a_save_nor_keeps_the_rest() {
+        let data_dir = tempfile::tempdir().unwrap();
+        let folder = EvidenceFolder::new(data_dir.path());
+        for name in ["lost+found", "2"] {
+            fs::create_dir_all(folder.folder.join(name)).unwrap();
+        }
+        let chain = Vec::from_iter((1..=172).rev().map(Period));
+        for period in [1, 3, 172] {
+            folder.save(Period(period), b"votes", &chain).unwrap();
+        }
+        let kept = (1..=172).filter(|period| folder.path(Period(*period)).is_file());
+        assert!(kept.eq([172]));
     }
 
     #[test]

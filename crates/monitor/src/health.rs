@@ -6,6 +6,9 @@ use lanternway_format::{Epoch, KeyCertificate, Period, PublicKey, Span, Timestam
 use lanternway_protocol::Waiting;
 
 use super::{Level, SittingOut, participation::last_owed};
+use lanternway_server::Finding;
+
+use crate::record::{BAD_EXITS_FILES, BANDWIDTH_FILE, EVIDENCE, REJECT_FILES};
 use crate::{
     Observed,
     record::{ROOM, Record, STORAGE},
@@ -185,4 +188,14 @@ pub fn wrong_clock(ahead_ms: i64) -> String {
 pub fn offset(ahead_ms: i64) -> String {
     let direction = if ahead_ms > 0 { "ahead of" } else { "behind" };
     format!("{} {direction}", Span(ahead_ms.saturating_abs()))
+}
+
+/// Those of its files that it goes on without. The causes name paths on the operator's machine, so they stay in the log.
+pub(crate) fn troubled_files(record: &Record) -> Vec<Finding> {
+    let files = [REJECT_FILES, BAD_EXITS_FILES, BANDWIDTH_FILE, EVIDENCE];
+    let troubled = files
+        .into_iter()
+        .filter(|it| record.problems.contains_key(it));
+    let finding = |file| Finding::bad(format!("trouble with its {file}; its log has the cause"));
+    troubled.map(finding).collect()
 }

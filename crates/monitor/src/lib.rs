@@ -85,6 +85,9 @@ const BINARY: &str = "application/octet-stream";
 const POLICY: &str = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; \
                       img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
 
+/// A reply that needs the disk is refused after this long.
+const DISK_PATIENCE: std::time::Duration = std::time::Duration::from_secs(10);
+
 /// Answers the public port's requests about the authority.
 pub struct Monitor {
     state: Arc<Observed>,
@@ -93,6 +96,7 @@ pub struct Monitor {
     downloads: Arc<Metrics>,
     evidence_folder: Arc<EvidenceFolder>,
     runtime: Handle,
+    disk_turn: Arc<tokio::sync::Mutex<()>>,
     allowances: Allowances,
     refused_uploads: RefusedUploads,
     glance: watch::Sender<Option<Glance>>,
@@ -124,6 +128,7 @@ impl Monitor {
             downloads,
             evidence_folder,
             runtime,
+            disk_turn: Arc::default(),
             allowances: Default::default(),
             refused_uploads: Default::default(),
             glance: Default::default(),
@@ -145,20 +150,26 @@ impl Monitor {
         if !self.allowance(&route).admit(asker) {
             return Some(busy());
         }
-        let monitor = self.clone();
-        let work = async move {
-            monitor
-                .allowance(&route)
-                .charge(asker, || monitor.answer(&route))
-        };
-        Some(
-            self.runtime
-                .spawn(work)
+        let (monitor, needs_disk) = (self.clone(), route.needs_disk());
+        let work = move || (monitor.allowance(&route)).charge(asker, || monitor.answer(&route));
+        let reply = match needs_disk {
+            true => tokio::time::timeout(DISK_PATIENCE, self.with_disk(work))
                 .await
                 .ok()
-                .flatten()
-                .unwrap_or_else(busy),
-        )
+                .flatten(),
+            false => self.runtime.spawn(async move { work() }).await.ok(),
+        };
+        Some(reply.flatten().unwrap_or_else(busy))
+    }
+
+    /// One at a time, and apart from the monitor's own thread. The status is needed most when a disk hangs.
+    async fn with_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let turn = self.disk_turn.clone().lock_owned().await;
+        let done = self.runtime.spawn_blocking(move || (work(), turn).0);
+        done.await.ok()
     }
 
     /// The same for the private port, which no allowance limits. The work is done on the caller's thread.
@@ -297,6 +308,7 @@ impl Monitor {
                 .flat_map(|it| it.link_faults)
                 .map(Finding::bad),
         );
+        findings.extend(health::troubled_files(&self.state.record()));
         let port: String = findings.iter().map(|line| format!("\n{line}")).collect();
         text_reply(code, format!("{verdict}\n{reboot}{port}"))
     }
@@ -316,6 +328,13 @@ enum Route {
 }
 
 impl Route {
+    fn needs_disk(&self) -> bool {
+        match self {
+            Self::Page(query, _) => !query.is_empty(),
+            route => matches!(route, Self::Evidence(_)),
+        }
+    }
+
     fn of(uri: &Uri) -> Option<Self> {
         let path = uri.path();
         Some(match path {

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Check, NoPass, Outlook};
 use crate::record::{
-    CHANGED_CONFIGURATION, CONFIGURATION, KEYS, NETWORK_FILE, ROOM, Record, UNTRIED_CONFIGURATION,
+    CHANGED_CONFIGURATION, CONFIGURATION, HUNG_DATA, HUNG_KEYS, KEYS, NETWORK_FILE, ROOM, Record,
+    UNTRIED_CONFIGURATION,
 };
 
 /// An authority that starts within a skew and a grace of a cut sits that round out. The rest is a margin.
@@ -101,6 +102,8 @@ pub(super) fn unfit_file(record: &Record) -> Option<&'static str> {
         CHANGED_CONFIGURATION,
         NETWORK_FILE,
         KEYS,
+        HUNG_KEYS,
+        HUNG_DATA,
         ROOM,
         UNTRIED_CONFIGURATION,
     ]

@@ -52,6 +52,18 @@ pub const NETWORK_FILE: &str = "network file";
 pub const CONFIGURATION: &str = "configuration";
 /// The folder of keys.
 pub const KEYS: &str = "keys";
+/// The same, while a look at it hangs.
+pub const HUNG_KEYS: &str = "disk of `keys`";
+/// The data folder or the runtime folder, while a look at it hangs.
+pub const HUNG_DATA: &str = "disk of `data_dir`";
+/// Files that an authority can start and vote without.
+pub const BANDWIDTH_FILE: &str = "bandwidth file";
+/// Another.
+pub const REJECT_FILES: &str = "`reject_files`";
+/// Another.
+pub const BAD_EXITS_FILES: &str = "`bad_exits_files`";
+/// The folder of votes, while they can't be saved.
+pub const EVIDENCE: &str = "evidence";
 /// A write that takes longer has held up messages for long enough to matter.
 pub(crate) const SLOW_WRITE: Duration = Duration::from_secs(1);
 

@@ -8,7 +8,7 @@ use crate::Observed;
 
 const INTERVAL: Duration = Duration::from_secs(5);
 
-/// Raises an alert for as long as the archive has the twin that it replaced. Blocks its thread while it looks.
+/// Raises an alert for as long as the archive has the twin that it replaced.
 pub async fn watch(state: Arc<Observed>, archive: Archive) {
     loop {
         let outcome = match archive.has_seen_split() {

@@ -129,8 +129,8 @@ impl Prover {
     /// Makes the folder hold just these proofs, whatever has become of it. The newest matters most.
     fn write(&self) -> Result<(), FileError> {
         let proofs = self.proofs.lock().clone();
-        let mut outdated = files(&self.dir).filter(|(period, _)| !proofs.contains_key(period));
-        let removed = outdated.try_for_each(|(_, path)| fs::remove_file(path));
+        let outdated = files(&self.dir).filter(|(period, _)| !proofs.contains_key(period));
+        outdated.for_each(|(_, path)| lanternway_files::clear_away(&path));
         let in_folder = |error: io::Error| FileError::new(&self.dir, error);
         for (period, proof) in proofs.iter().rev() {
             let path = self.dir.join(period.to_string());
@@ -139,7 +139,7 @@ impl Prover {
                 config::write_atomically(&path, proof)?;
             }
         }
-        removed.map_err(in_folder)
+        Ok(())
     }
 }
 

@@ -1,10 +1,11 @@
 //! Counts traffic as a provider would: both ways, with packets' headers.
 //!
 //! The kernel doesn't tell a process what it has put on the wire, so this is reckoned from each read and
-//! write. See journal/design/a-monthly-cap.md for how near it comes.
+//! write, and from the segments that TCP has sent again. See journal/design/a-monthly-cap.md for how near it comes.
 
 use std::io;
 use std::net::IpAddr;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,6 +13,8 @@ use std::task::{Context, Poll, ready};
 
 use lanternway_net::datagram::DATAGRAM_BYTES;
 use lanternway_net::{Connecting, Endpoint, Preparing, Stream, Tcp, Transport};
+use nix::sys::socket::getsockopt;
+use nix::{getsockopt_impl, sockopt_impl};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// Over IPv6. Those over IPv4 are about as long with Ethernet's.
@@ -20,6 +23,21 @@ const UDP_HEADER_BYTES: usize = 48;
 const SEGMENT_BYTES: usize = 1500 - TCP_HEADER_BYTES;
 /// Those that open and close a connection.
 const HANDSHAKE_PACKETS: usize = 6;
+
+sockopt_impl!(
+    /// The start of `struct tcp_info`, which every Linux has.
+    TcpInfo,
+    GetOnly,
+    libc::IPPROTO_TCP,
+    libc::TCP_INFO,
+    [u32; 26]
+);
+/// The places in it of `tcpi_snd_mss`, `tcpi_unacked` and `tcpi_total_retrans`.
+const TCP_INFO_FIELDS: [usize; 3] = [4, 6, 25];
+
+/// How many of one connection's repeated segments have been counted.
+#[derive(Default)]
+pub(crate) struct Repeats(u32);
 
 /// A count of bytes, which its clones share. As a [`Transport`] it makes direct connections, and counts them.
 #[derive(Clone, Debug, Default)]
@@ -39,6 +57,17 @@ impl Meter {
     /// Counts one read or write of a connection. Every second segment is acknowledged.
     pub(crate) fn count_stream(&self, bytes: usize) {
         self.add(bytes + bytes.div_ceil(SEGMENT_BYTES) * TCP_HEADER_BYTES * 3 / 2);
+    }
+
+    /// Counts what TCP has sent again since the last call, each segment as a full one. Nothing can be asked of
+    /// a socket once it `closes`, so what is then unacknowledged counts as sent again too.
+    pub(crate) fn count_repeats(&self, socket: &impl AsFd, counted: &mut Repeats, closes: bool) {
+        if let Ok(info) = getsockopt(socket, TcpInfo) {
+            let [segment_bytes, unacknowledged, repeats] = TCP_INFO_FIELDS.map(|at| info[at]);
+            let new = repeats.wrapping_sub(std::mem::replace(&mut counted.0, repeats));
+            let segments = new as usize + if closes { unacknowledged as usize } else { 0 };
+            self.add(segments * (segment_bytes as usize + TCP_HEADER_BYTES));
+        }
     }
 
     /// Counts datagrams that lie end to end.

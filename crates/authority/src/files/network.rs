@@ -35,6 +35,8 @@ impl NetworkFile {
         }
         let read = |path: &Path| read(path, &self.keys, state);
         let Some(read) = self.read.if_changed(&self.path, read) else {
+            // The last read was good, and a look that has hung since is over.
+            state.record().note(NETWORK_FILE, Ok::<_, FileError>(()));
             return;
         };
         let mut record = state.record();

@@ -2,9 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
-    thread,
-    time::Duration,
+    sync::Arc,
 };
 
 use lanternway_files::config::FileError;
@@ -12,24 +10,17 @@ use lanternway_format::Timestamp;
 use lanternway_judge::BandwidthFile;
 use tracing::warn;
 
-use super::version::LastRead;
+use super::errand::{Reader, UNENDED};
 
 const UNMEASURED: &str =
     "this authority votes as one without a scanner, and takes relays at their own word";
-
-/// How long a read may hold up the other files, or the start. The file is often on another machine.
-const PATIENCE: Duration = Duration::from_secs(2);
-
-/// What was read, unless the file is as it was.
-type Read = Option<Result<BandwidthFile, FileError>>;
 
 /// The last good measurements. They outlast a file that is missing, unreadable or refused, so that
 /// replacing it in two steps moves no weight.
 #[derive(Default)]
 pub struct Scanner {
-    last_read: LastRead,
-    /// A read that has outlasted [`PATIENCE`].
-    reading: Option<(PathBuf, mpsc::Receiver<(LastRead, Read)>)>,
+    path: PathBuf,
+    reader: Reader<BandwidthFile>,
     refusal: Option<String>,
     /// The last content that could be read.
     file: Option<Arc<BandwidthFile>>,
@@ -42,7 +33,11 @@ impl Scanner {
             *self = Self::default();
             return Ok(());
         };
-        if let Some(loaded) = self.read(path) {
+        if self.path != path {
+            // A read of the last one may never end.
+            (self.path, self.reader) = (path.into(), Reader::default());
+        }
+        if let Some(loaded) = self.reader.read(path, BandwidthFile::load) {
             self.refusal = loaded
                 .map(|file| self.take_up(path, file))
                 .err()
@@ -50,7 +45,7 @@ impl Scanner {
         }
         let is_stale = self.file.as_ref().is_some_and(|file| !file.is_fresh(now));
         let faults = [
-            (self.reading.is_some(), "a read of it has not ended"),
+            (self.reader.is_running(), UNENDED),
             (
                 is_stale,
                 "its last good content is dated more than three days from now",
@@ -76,35 +71,6 @@ impl Scanner {
         self.file.clone().filter(|file| !file.is_empty())
     }
 
-    fn read(&mut self, path: &Path) -> Read {
-        let (result, wait) = match self.reading.take().filter(|(read, _)| read == path) {
-            Some((_, result)) => (result, Duration::ZERO),
-            None => {
-                let (mut last_read, path) = (std::mem::take(&mut self.last_read), path.to_owned());
-                let (sender, result) = mpsc::channel();
-                // If there is no thread to be had, the sender is dropped, and the next poll tries again.
-                let _ = thread::Builder::new()
-                    .name("scanner".into())
-                    .spawn(move || {
-                        let read = last_read.if_changed(&path, BandwidthFile::load);
-                        let _ = sender.send((last_read, read));
-                    });
-                (result, PATIENCE)
-            }
-        };
-        match result.recv_timeout(wait) {
-            Ok((last_read, read)) => {
-                self.last_read = last_read;
-                read
-            }
-            Err(error) => {
-                let is_running = error == mpsc::RecvTimeoutError::Timeout;
-                self.reading = is_running.then(|| (path.into(), result));
-                None
-            }
-        }
-    }
-
     fn take_up(&mut self, path: &Path, file: BandwidthFile) {
         let path = path.display();
         if let Some((first, count)) = file.skipped() {
@@ -116,7 +82,7 @@ impl Scanner {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
+    use std::{fs, thread};
 
     use lanternway_format::PublicKey;
 
@@ -155,11 +121,10 @@ mod tests {
     #[test]
     fn a_slow_look_at_an_unchanged_file_leaves_no_fault() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let (mut scanner, (late, result)) = (measured(file.path()), mpsc::channel());
-        scanner.reading = Some((file.path().into(), result));
+        let mut scanner = measured(file.path());
+        let late = scanner.reader.stall();
         assert!(scanner.poll(Some(file.path()), NOW).is_err());
-        late.send((std::mem::take(&mut scanner.last_read), None))
-            .unwrap();
+        late.send(None).unwrap();
         assert!(scanner.poll(Some(file.path()), NOW).is_ok());
     }
 

@@ -5,8 +5,7 @@ mod report;
 mod store;
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use lanternway_announce::ProbeLog;
@@ -21,14 +20,13 @@ use crate::Config;
 
 /// A kill forgets the traffic of this long, and of a write that is under way.
 const TICK: Duration = Duration::from_secs(1);
-/// A cache that spends little is stored this often.
-const STORE_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Cap {
     meter: Meter,
     ledger: watch::Sender<Ledger>,
-    store: Mutex<Store>,
-    is_unstored: AtomicBool,
+    store: Store,
+    /// Why it stays closed, though the ledger would let it open.
+    pub(crate) obstacle: watch::Sender<Option<String>>,
 }
 
 impl Cap {
@@ -44,8 +42,8 @@ impl Cap {
         Some(Arc::new(Self {
             meter,
             ledger: watch::Sender::new(ledger),
-            store: store.into(),
-            is_unstored: false.into(),
+            store,
+            obstacle: watch::Sender::default(),
         }))
     }
 
@@ -54,7 +52,7 @@ impl Cap {
         let _last_write = StoreOnDrop(self);
         tokio::select! {
             never = self.count() => never,
-            never = self.keep_stored() => never,
+            never = self.store.keep(&self.ledger) => never,
         }
     }
 
@@ -72,27 +70,6 @@ impl Cap {
 
     fn advance(&self, time: Duration) {
         (self.ledger).send_modify(|it| it.advance(time, self.meter.take_bytes() as i64));
-    }
-
-    /// On another thread, so that a slow disk holds up neither clients nor the count.
-    async fn keep_stored(self: &Arc<Self>) -> Infallible {
-        let mut ledger = self.ledger.subscribe();
-        loop {
-            let (cap, stored) = (self.clone(), ledger.borrow().clone());
-            let _ended = tokio::task::spawn_blocking(move || cap.write()).await;
-            let is_due =
-                |it: &Ledger| it.has_outspent(&stored) || it.age > stored.age + STORE_INTERVAL;
-            drop(ledger.wait_for(is_due).await);
-        }
-    }
-
-    fn write(&self) {
-        let store = self.store.lock().expect("no panic under the lock");
-        let ledger = self.ledger.borrow().clone();
-        let error = store.write(&ledger).err();
-        if let (false, Some(error)) = (self.is_unstored.swap(error.is_some(), Relaxed), error) {
-            tracing::error!("can't store the count of traffic: {error}");
-        }
     }
 
     /// Keeps the cache out of the list while it isn't serving. Clients keep a guard of any listed capacity,
@@ -118,7 +95,10 @@ impl Cap {
     }
 
     pub(crate) fn mode(&self) -> Mode {
-        self.ledger.borrow().mode()
+        match *self.obstacle.borrow() {
+            Some(_) => Mode::Closed,
+            None => self.ledger.borrow().mode(),
+        }
     }
 
     /// Whether it is out of the list, or not yet back, by its own wish.
@@ -140,6 +120,6 @@ struct StoreOnDrop<'a>(&'a Cap);
 impl Drop for StoreOnDrop<'_> {
     fn drop(&mut self) {
         self.0.advance(Duration::ZERO);
-        self.0.write();
+        self.0.store.write_last(&self.0.ledger);
     }
 }

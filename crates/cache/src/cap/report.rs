@@ -1,7 +1,5 @@
 //! What a cap shows on the page, at `/health` and in the metrics.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use bytesize::ByteSize;
 use lanternway_format::Span;
 use lanternway_server::{Families, Finding};
@@ -11,12 +9,13 @@ use super::{Cap, Mode};
 
 impl Cap {
     pub(crate) fn findings(&self) -> Vec<Finding> {
-        let text = "it can't store its count of traffic, so a restart would forget it; its log has the cause";
-        let unstored = self.is_unstored.load(Relaxed).then(|| Finding::bad(text));
-        [self.finding()].into_iter().chain(unstored).collect()
+        [vec![self.finding()], self.store.findings()].concat()
     }
 
     pub(super) fn finding(&self) -> Finding {
+        if let Some(cause) = &*self.obstacle.borrow() {
+            return Finding::bad(format!("it can't open again, and keeps trying: {cause}"));
+        }
         let ledger = self.ledger.borrow();
         let [used, cap, left, share] = [
             ledger.month_bytes(),
@@ -41,8 +40,8 @@ impl Cap {
     }
 
     pub(crate) fn metrics(&self) -> String {
-        let ledger = self.ledger.borrow();
-        let is = |mode| i64::from(ledger.mode() == mode);
+        let (own_mode, ledger) = (self.mode(), self.ledger.borrow());
+        let is = |mode| i64::from(own_mode == mode);
         let families = Families::default();
         for (name, help, value) in [
             (

@@ -111,6 +111,9 @@ fn an_amount_needs_a_unit_and_is_never_guessed() {
         "'1001 TB'",
         "''",
         "'8 Gbit'",
+        "'20 Tb'",
+        "'500Gb'",
+        "'2 Tib'",
     ] {
         let error = read(amount).unwrap_err().cause;
         assert!(

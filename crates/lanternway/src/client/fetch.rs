@@ -195,10 +195,19 @@ pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {
         // Any failure comes again below.
         let _ = withdraw_if_expired(out.as_ref()).await;
         let _ = tokio::time::timeout(FIRST_WAIT, client.first_download()).await;
+        let mut last_warning = None;
         loop {
-            match deliver_each(&client, out.as_ref(), &delivered, output).await {
-                Err(error) if error.is::<Held>() => tracing::warn!("{error:#}; trying again"),
-                failure => return failure,
+            let Err(error) = deliver_each(&client, out.as_ref(), &delivered, output).await;
+            // A path that has never taken a list is most likely a slip. Otherwise the disk may only be full, and
+            // nobody else would replace the list or remove it.
+            let period = delivered.borrow().as_ref().map(|it| it.period());
+            let has_worked = |out: &Out<'_>| period.is_some() || out.listed().is_some();
+            if !error.is::<Held>() && !out.as_ref().is_some_and(has_worked) {
+                return Err::<Infallible, _>(error);
+            }
+            let warning = Some((period, format!("{error:#}")));
+            if std::mem::replace(&mut last_warning, warning.clone()) != warning {
+                tracing::warn!("{error:#}; trying again");
             }
             // The reader may be waiting for the other file's lock.
             tokio::time::sleep(RETRY_PAUSE).await;

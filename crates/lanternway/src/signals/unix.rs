@@ -25,6 +25,9 @@ pub(super) const HANG_UPS: [c_int; 3] = [SIGHUP, SIGUSR1, SIGUSR2];
 /// A terminal's own SIGHUP comes as it closes. One that comes over this much later is somebody else's.
 const MAX_HANG_UP_DELAY: Duration = Duration::from_secs(2);
 
+/// An orderly stop waits for at most the authorities' skew and a second. One that takes longer has met a hung disk.
+const LONGEST_STOP: Duration = Duration::from_secs(12);
+
 /// A parent that leaves SIGHUP ignored, as `trap '' HUP` does, wants the command to outlive the terminal.
 static IS_DETACHED: LazyLock<bool> = LazyLock::new(|| is_ignored(SIGHUP));
 
@@ -54,6 +57,7 @@ pub fn install(runs_until_stopped: bool) -> io::Result<()> {
 /// Catches the signals from now on. The future is ready once one asks for a stop, or the terminal is closed.
 pub fn stopped() -> io::Result<impl Future<Output = ()>> {
     let (mut stops, mut hang_ups) = (Caught::new(STOPS)?, Caught::new(HANG_UPS)?);
+    end_a_stop_that_hangs()?;
     STOPS_AT_ONCE.store(false, SeqCst);
     let closed_at = (has_terminal() && !*IS_DETACHED).then(time_closing);
     let is_just_closed = move || {
@@ -75,6 +79,22 @@ pub fn stopped() -> io::Result<impl Future<Output = ()>> {
             () = terminal_closed => {}
         }
     })
+}
+
+/// Whatever the other threads wait for, a stop ends the process. Every program's files outlast a kill.
+fn end_a_stop_that_hangs() -> io::Result<()> {
+    let mut stops = pipe_for(STOPS)?;
+    let watch = move || {
+        if io::Read::read_exact(&mut stops, &mut [0]).is_ok() {
+            std::thread::sleep(LONGEST_STOP);
+            // The log may be on that very disk.
+            let warn = || tracing::warn!("stopping without a read or a write that has not ended");
+            let _unlogged = std::thread::Builder::new().spawn(warn);
+            std::thread::sleep(Duration::from_millis(100));
+            signal_hook::low_level::exit(0);
+        }
+    };
+    std::thread::Builder::new().spawn(watch).map(drop)
 }
 
 /// Notes when the terminal closes, on a thread that sleeps until then. It stays unset without a thread, or where a

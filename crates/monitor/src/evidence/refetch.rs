@@ -87,7 +87,12 @@ impl Refetch {
                 continue;
             };
             let saved = self.folder.save_earlier(period, &votes, &chain);
-            if self.state.record().note("evidence", saved).is_none() {
+            if self
+                .state
+                .record()
+                .note(crate::record::EVIDENCE, saved)
+                .is_none()
+            {
                 return;
             }
             tracing::info!(%period, "has fetched votes that it lacked");

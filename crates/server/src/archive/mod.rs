@@ -148,6 +148,7 @@ impl Archive {
             past: Mutex::default(),
             writing: Mutex::default(),
             has_write_failed: AtomicBool::new(false),
+            has_split: split::is_in(folder).into(),
             newest: watch::Sender::new(None),
         });
         let (jobs, queue) = mpsc::channel();

@@ -40,6 +40,7 @@ pub(super) struct Shared {
     /// Held while a document is written or expired.
     pub(super) writing: Mutex<()>,
     pub(super) has_write_failed: AtomicBool,
+    pub(super) has_split: AtomicBool,
     pub(super) newest: watch::Sender<Option<Period>>,
 }
 

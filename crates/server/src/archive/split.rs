@@ -1,5 +1,9 @@
 //! A held document that the chain shows to be a second one of its period.
 
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
 use lanternway_files::config;
 use lanternway_format::Document;
 
@@ -9,11 +13,24 @@ use super::{Archive, Form, Item};
 /// The text of the last such document. A chain is mended backwards, so that is where the two parted.
 const FILE: &str = "split";
 
+pub(super) fn is_in(folder: &Path) -> bool {
+    folder.join(FILE).exists()
+}
+
 impl Archive {
-    /// Whether it has replaced a twin, and still has that one's text.
+    /// Whether it has replaced a twin, and still had that one's text at the last look. It never waits for the disk.
     pub fn has_seen_split(&self) -> bool {
-        // The thread that serves asks this, and must not wait for the disk.
-        !self.has_stalled() && self.shared.disk.folder.join(FILE).exists()
+        self.shared.has_split.load(Relaxed)
+    }
+
+    /// Has the reader look for that text, unless it is busy. A look that doesn't end is also how an idle server
+    /// learns that its disk hangs.
+    pub(crate) fn look_for_split(&self, patience: Duration) {
+        if self.shared.reader.behind().is_none() || !patience.is_zero() {
+            let shared = self.shared.clone();
+            let look = move || (shared.has_split).store(is_in(&shared.disk.folder), Relaxed);
+            self.shared.reader.run(patience, look);
+        }
     }
 
     /// Stops serving the document of the period of `child`'s parent, if it is not that parent. No client
@@ -40,6 +57,7 @@ impl Archive {
             }
         };
         self.shared.writer.run(STALL, replace);
+        self.look_for_split(STALL);
         let mut index = self.shared.index();
         index.parents.remove(&period);
         index.recent.remove(&period);

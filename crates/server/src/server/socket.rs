@@ -5,6 +5,7 @@
 
 use std::io::{self, IoSlice, Read};
 use std::net::Shutdown;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -18,7 +19,7 @@ use tokio::io::{AsyncRead as _, AsyncWrite as _, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::{listener::Accepted, progress::Progress};
-use crate::Meter;
+use crate::meter::{Meter, Repeats};
 
 const READ_BYTES: usize = 4096;
 /// How much is read and dropped after the last reply, so that its receiver gets to see it.
@@ -31,7 +32,8 @@ pub(super) struct Socket {
     /// Takes the place of both in a simulation.
     carried: Option<Box<dyn Stream>>,
     progress: Arc<Progress>,
-    meter: Meter,
+    /// `None` if nobody reads the count, which costs system calls.
+    meter: Option<(Meter, Repeats)>,
     unread: Bytes,
     /// Whether hyper has yet to be told that the input has ended.
     hides_end: bool,
@@ -41,8 +43,8 @@ pub(super) struct Socket {
 }
 
 impl Socket {
-    pub(super) fn new(socket: Accepted, progress: Arc<Progress>, meter: Meter) -> Self {
-        meter.count_connection();
+    pub(super) fn new(socket: Accepted, progress: Arc<Progress>, meter: Option<Meter>) -> Self {
+        meter.iter().for_each(Meter::count_connection);
         let (fresh, carried) = match socket {
             Accepted::Kernel(socket) => (Some(socket), None),
             Accepted::Carried(stream) => (None, Some(stream)),
@@ -52,7 +54,7 @@ impl Socket {
             registered: None,
             carried,
             progress,
-            meter,
+            meter: meter.map(|it| (it, Repeats::default())),
             unread: Bytes::new(),
             hides_end: false,
             is_blocked: false,
@@ -90,8 +92,20 @@ impl Socket {
             let read = |mut socket: &socket2::Socket| socket.read(&mut buffer);
             ready!(self.poll_io(context, Interest::READABLE, read))?
         };
-        self.meter.count_stream(length);
+        self.count(length, false);
         Poll::Ready(Ok(Bytes::copy_from_slice(&buffer[..length])))
+    }
+
+    /// Counts a read or a write of this length, and what the kernel has sent again meanwhile.
+    fn count(&mut self, bytes: usize, closes: bool) {
+        let Some((meter, repeats)) = &mut self.meter else {
+            return;
+        };
+        meter.count_stream(bytes);
+        let registered = self.registered.as_ref().map(AsFd::as_fd);
+        if let Some(socket) = self.fresh.as_ref().map(AsFd::as_fd).or(registered) {
+            meter.count_repeats(&socket, repeats, closes);
+        }
     }
 
     fn poll_io(
@@ -126,6 +140,12 @@ impl Socket {
                 result => return Poll::Ready(result),
             }
         }
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.count(0, true);
     }
 }
 
@@ -201,7 +221,7 @@ impl hyper::rt::Write for Socket {
         (self.progress).leave_to_kernel(self.is_blocked && self.carried.is_none());
         match poll {
             Poll::Ready(Ok(written)) => {
-                self.meter.count_stream(written);
+                self.count(written, false);
                 self.progress.wrote();
             }
             Poll::Ready(Err(_)) => {}

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use lanternway_files::config::FileError;
+use lanternway_files::{clear_away, config::FileError};
 use lanternway_format::{Period, UnverifiedDocument};
 
 use super::file::{BaseId, Stored};
-use super::{ArchiveError, Disk, period_of, remove_file};
+use super::{ArchiveError, Disk, period_of};
 
 const COPY_EXTENSIONS: [&str; 2] = ["base-1", "base-2"];
 
@@ -94,7 +94,7 @@ impl Disk {
         for path in self.paths().filter(|path| !needed.contains(path)) {
             let extension = path.extension().and_then(|it| it.to_str());
             if extension.is_some_and(|it| COPY_EXTENSIONS.contains(&it)) && path.is_file() {
-                remove_file(&path);
+                clear_away(&path);
             }
         }
     }

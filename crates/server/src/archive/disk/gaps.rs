@@ -6,10 +6,10 @@
 use std::{fs, path::PathBuf};
 
 use lanternway_codec::encode;
-use lanternway_files::config::FileError;
+use lanternway_files::{clear_away, config::FileError};
 use lanternway_format::{Network, Period};
 
-use super::{ArchiveError, Disk, name_of, parent_period, remove_file};
+use super::{ArchiveError, Disk, name_of, parent_period};
 use crate::archive::COMMON_LAG;
 
 /// Such a file is named `PERIOD.before-NEXT`, where `NEXT` is the period that ended the gap.
@@ -41,7 +41,7 @@ impl Disk {
         }
         let mut gaps = self.gaps();
         gaps.sort_by_key(|it| (it.next.0.saturating_sub(it.last.0), it.last));
-        (gaps.iter().rev().skip(MAX_GAPS)).for_each(|it| remove_file(&it.path));
+        (gaps.iter().rev().skip(MAX_GAPS)).for_each(|it| clear_away(&it.path));
     }
 
     /// If void periods have left no document, puts back the one that they followed. Returns its period and its parent's.
@@ -56,7 +56,7 @@ impl Disk {
         gaps.retain(|it| network.is_void(it.next));
         gaps.sort_by_key(|it| (!network.is_void(it.last), it.last));
         let base = gaps.pop_if(|it| is_empty && !network.is_void(it.last));
-        gaps.iter().for_each(|it| remove_file(&it.path));
+        gaps.iter().for_each(|it| clear_away(&it.path));
         let Some(Gap { last, path, .. }) = base else {
             return Ok(None);
         };

@@ -18,7 +18,7 @@ use std::{
 use lanternway_codec::{DecodeError, decode_lean, decode_within, encode, encode_from, lean_part};
 use lanternway_files::Draft;
 use lanternway_files::checked;
-use lanternway_files::config::FileError;
+use lanternway_files::{clear_away, config::FileError};
 use lanternway_format::{AnyDocument, Digest, Network, Period, UnverifiedDocument, UnverifiedLean};
 use rustix::fs::{Mode, OFlags};
 
@@ -76,7 +76,7 @@ impl Disk {
         let mut found = Found::default();
         for path in disk.list().map_err(failed)? {
             if is_draft_of_earlier_release(name_of(&path)) {
-                remove_file(&path);
+                clear_away(&path);
             } else if let Some(period) = period_of(&path) {
                 match disk.read_header(&disk.path(period)) {
                     Ok(_) if network.is_void(period) => {
@@ -203,13 +203,13 @@ impl Disk {
     /// Also removes what was set aside of this period, and of earlier ones that were never replaced.
     pub(super) fn remove(&self, period: Period) {
         self.keep_as_base(period);
-        remove_file(&self.path(period));
+        clear_away(&self.path(period));
         self.mend_bases_of(period);
         for path in self.paths() {
             let number = path.file_prefix().and_then(|it| it.to_str()?.parse().ok());
             let is_aside = |it| it <= period && path == checked::aside_path(&self.path(it));
             if number.map(Period).is_some_and(is_aside) {
-                remove_file(&path);
+                clear_away(&path);
             }
         }
     }
@@ -281,14 +281,6 @@ fn is_draft_of_earlier_release(name: &str) -> bool {
         (file.strip_suffix(EXTENSION)).is_some_and(|period| period.parse::<u64>().is_ok())
             && matches!(random.len(), 6 | 8)
     })
-}
-
-fn remove_file(path: &Path) {
-    if let Err(error) = fs::remove_file(path)
-        && error.kind() != io::ErrorKind::NotFound
-    {
-        tracing::warn!("can't remove {}: {error}", path.display());
-    }
 }
 
 #[cfg(test)]

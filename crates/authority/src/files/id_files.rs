@@ -1,0 +1,164 @@
+//! Files of relays' ids, which operators pass round and adopt beside their own `reject` and `bad_exits`.
+//!
+//! They come from others, and often by a shared mount. So each is read by itself, and a bad one costs only its own ids.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+use lanternway_files::config::{self, FileError};
+use lanternway_judge::{Pattern, Patterns};
+
+use super::errand::Reader;
+
+/// Room for the ids of a whole large list, each with a comment.
+const MAX_BYTES: u64 = 8 << 20;
+
+/// The files of one setting.
+#[derive(Default)]
+pub struct IdFiles(BTreeMap<PathBuf, IdFile>);
+
+#[derive(Default)]
+struct IdFile {
+    reader: Reader<Content>,
+    /// The last good content. Until there is one, the lines that are good.
+    ids: Vec<Pattern>,
+    has_been_good: bool,
+    fault: Option<String>,
+}
+
+struct Content {
+    ids: Vec<Pattern>,
+    first_bad_line: Option<String>,
+}
+
+impl IdFiles {
+    /// Reads those that have changed, and returns whether the ids may have.
+    pub fn poll(&mut self, paths: &[PathBuf]) -> bool {
+        let dropped = self.0.extract_if(.., |it, _| !paths.contains(it)).count();
+        let poll = |path: &&PathBuf| self.0.entry(path.into()).or_default().poll(path);
+        paths.iter().filter(poll).count() + dropped > 0
+    }
+
+    /// The first fault that one of them has now.
+    pub fn check(&self) -> Result<(), FileError> {
+        self.0.iter().try_for_each(|(path, file)| {
+            file.reader.check(path)?;
+            (file.fault.as_ref()).map_or(Ok(()), |cause| Err(FileError::new(path, cause)))
+        })
+    }
+
+    pub fn add_to(&self, patterns: &mut Patterns) {
+        if !self.0.is_empty() {
+            let mut all = Vec::from(std::mem::take(patterns));
+            all.extend(self.0.values().flat_map(|file| file.ids.iter().cloned()));
+            *patterns = all.into();
+        }
+    }
+}
+
+impl IdFile {
+    fn poll(&mut self, path: &Path) -> bool {
+        match self.reader.read(path, read) {
+            None => false,
+            Some(Err(error)) => {
+                self.fault = Some(error.cause);
+                false
+            }
+            Some(Ok(content)) => {
+                self.fault = content.first_bad_line;
+                let is_taken = self.fault.is_none() || !self.has_been_good;
+                self.has_been_good |= self.fault.is_none();
+                if is_taken {
+                    self.ids = content.ids;
+                }
+                is_taken
+            }
+        }
+    }
+}
+
+/// Fails unless all of the file is good.
+pub fn check(path: &Path) -> Result<(), FileError> {
+    (read(path)?.first_bad_line).map_or(Ok(()), |cause| Err(FileError::new(path, cause)))
+}
+
+/// It has one id on each line, and comments. Another's file may name no range: one short line could name every relay.
+fn read(path: &Path) -> Result<Content, FileError> {
+    let text = config::read_text(path, MAX_BYTES)?;
+    let (mut ids, mut first_bad_line) = (Vec::new(), None);
+    // A comment would otherwise swallow all the lines that end in a bare carriage return.
+    for (number, line) in (1..).zip(text.lines().flat_map(|it| it.split('\r'))) {
+        let word = line.split('#').next().unwrap_or_default().trim();
+        match word.parse() {
+            Ok(id) => ids.push(Pattern::Id(id)),
+            Err(_) if word.is_empty() => {}
+            Err(cause) => _ = first_bad_line.get_or_insert(format!("line {number}: {cause}")),
+        }
+    }
+    Ok(Content {
+        ids,
+        first_bad_line,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use lanternway_format::Fingerprint;
+
+    use super::*;
+
+    fn id(number: u8) -> Fingerprint {
+        Fingerprint([number; 16])
+    }
+
+    fn named(files: &mut IdFiles, paths: &[PathBuf]) -> Vec<u8> {
+        let mut patterns = Patterns::default();
+        files.poll(paths);
+        files.add_to(&mut patterns);
+        (1..9).filter(|it| patterns.have_id(id(*it))).collect()
+    }
+
+    #[test]
+    fn lines_may_end_in_any_way() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for end in ["\n", "\r\n", "\r"] {
+            fs::write(&file, format!("# Bad{end}{} # one{end}{}", id(1), id(2))).unwrap();
+            let paths = [file.path().into()];
+            assert_eq!(named(&mut IdFiles::default(), &paths), [1, 2]);
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_mistyped_gone_or_hung_keeps_its_last_ids_and_holds_up_no_other() {
+        let (folder, mut files) = (tempfile::tempdir().unwrap(), IdFiles::default());
+        let paths = ["bad", "sound"].map(|name| folder.path().join(name));
+        let write = |at: usize, text: String| {
+            config::write_atomically(&paths[at], text.as_bytes()).unwrap()
+        };
+        write(0, format!("{}\n", id(1)));
+        files.poll(&paths);
+        let expect = |files: &mut IdFiles, next, cause| {
+            write(1, format!("{}\n", id(next)));
+            assert_eq!(named(files, &paths), [1, next]);
+            let fault = files.check().unwrap_err().to_string();
+            assert!(fault.contains("bad: ") && fault.contains(cause), "{fault}");
+        };
+        write(0, format!("{}\nslip\n", id(8)));
+        expect(&mut files, 2, "line 2");
+        assert_eq!(named(&mut IdFiles::default(), &paths), [2, 8]);
+        fs::remove_file(&paths[0]).unwrap();
+        expect(&mut files, 3, "No such file");
+        let hang = files.0.get_mut(&paths[0]).unwrap().reader.stall();
+        expect(&mut files, 4, "has not ended");
+        drop(hang);
+        write(0, format!("{}\n", id(5)));
+        files.poll(&paths);
+        assert_eq!(named(&mut files, &paths), [4, 5]);
+        files.check().unwrap();
+        assert_eq!(named(&mut files, &paths[1..]), [4]);
+    }
+}

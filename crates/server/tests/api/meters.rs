@@ -1,0 +1,43 @@
+//! What a server counts towards a cache's cap.
+
+use std::time::Duration;
+
+use lanternway_net::Clock;
+use lanternway_server::{Archive, Limits, Meter, Server};
+use socket2::{SockFilter, SockRef};
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+use tokio::net::TcpStream;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_reply_that_the_kernel_sends_again_is_counted_again() {
+    const REPLY_BYTES: u64 = 10_000;
+    let (test, folder) = (network_at(1, |_| {}), tempfile::tempdir().unwrap());
+    let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
+    let server = Server::bind(free_address(), archive, Limits::default()).unwrap();
+    let (address, meter) = (server.local_addr(), Meter::default());
+    let (has_replied, reply) = tokio::sync::watch::channel(false);
+    let routes = move |_| {
+        has_replied.send_replace(true);
+        async { http::Response::new(vec![0; REPLY_BYTES as usize].into()) }
+    };
+    tokio::spawn(server.with_meter(meter.clone()).serve(routes));
+
+    let mut client = TcpStream::connect(address).await.unwrap();
+    let drop_all = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    SockRef::from(&client).attach_filter(&[drop_all]).unwrap();
+    let request = b"GET /own HTTP/1.1\r\nconnection: close\r\n\r\n";
+    client.write_all(request).await.unwrap();
+    reply.clone().wait_for(|it| *it).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    SockRef::from(&client).detach_filter().unwrap();
+    client.read_to_end(&mut Vec::new()).await.unwrap();
+    drop(client);
+    let mut counted = 0;
+    eventually("both copies are counted", async || {
+        counted += meter.take_bytes();
+        counted > 2 * REPLY_BYTES
+    })
+    .await;
+}
