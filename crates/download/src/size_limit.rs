@@ -1,9 +1,10 @@
 //! How large an update may be.
 //!
 //! Nothing in an update is signed until all of it has been read and expanded. So one server's word
-//! is good only for a few times the list held, and a larger update needs a second source.
+//! is good only for a few times the list held, and a larger update needs a second source. Where there
+//! is no other to ask, the limits are those of every reader, or a list could be signed that such a client never gets.
 
-use lanternway_format::Form;
+use lanternway_format::{Form, limits::MAX_PART_BYTES};
 use lanternway_net::Endpoint;
 use lanternway_net::wire::MAX_UPDATE_BYTES;
 
@@ -15,19 +16,20 @@ const GROWTH: usize = 4;
 const LEAST_HELD_BYTES: usize = 3 << 19;
 /// A snapshot is two fifths of its text, so a quarter of the limit is well over the list held.
 const TEXT_PER_WIRE_BYTE: usize = 4;
-/// The most that a server is believed about when there is no other to ask: over 100,000 relays.
-const LONE_TEXT_BYTES: usize = 32 << 20;
 
 /// What an update's length counts for against [`SizeLimit::wire_bytes`]. A byte of a map's snapshot counts for
-/// up to ten when it is expanded, which is under three times [`TEXT_PER_WIRE_BYTE`].
+/// up to ten when it is expanded, which is under three times [`TEXT_PER_WIRE_BYTE`]. What any reader takes stays so.
 pub(crate) fn counted_bytes(wire_bytes: u64, form: Form) -> u64 {
-    wire_bytes.saturating_mul(if form == Form::Map { 3 } else { 1 })
+    let counted = wire_bytes.saturating_mul(if form == Form::Map { 3 } else { 1 });
+    counted.min(MAX_PART_BYTES as u64).max(wire_bytes)
 }
 
 /// What one download may read and expand, given what servers have claimed so far.
 #[derive(Clone, Debug)]
 pub struct SizeLimit {
     text_bytes: usize,
+    /// Whether one source is believed as far as any reader goes.
+    is_lone: bool,
     /// Each server that described more, whether the network file names it, and how much text.
     claims: Vec<(Endpoint, bool, usize)>,
     /// The last server that described more under a key which it had introduced.
@@ -48,10 +50,8 @@ impl SizeLimit {
         // So it rises in steps, of which there are two to a doubling.
         let text_bytes = held_bytes.next_multiple_of(held_bytes.next_power_of_two() / 4) * GROWTH;
         Self {
-            text_bytes: match caches.is_one_server() {
-                true => text_bytes.max(LONE_TEXT_BYTES),
-                false => text_bytes,
-            },
+            text_bytes,
+            is_lone: caches.is_one_server(),
             claims: Vec::new(),
             introduced: None,
         }
@@ -59,12 +59,18 @@ impl SizeLimit {
 
     /// The most text that an update may add to the list held.
     pub fn text_bytes(&self) -> usize {
-        self.text_bytes
+        // The decoders have limits of their own.
+        if self.is_lone {
+            usize::MAX
+        } else {
+            self.text_bytes
+        }
     }
 
     /// The longest update that may be read.
     pub fn wire_bytes(&self) -> usize {
-        (self.text_bytes / TEXT_PER_WIRE_BYTE).min(MAX_UPDATE_BYTES)
+        let least = if self.is_lone { MAX_PART_BYTES } else { 0 };
+        (self.text_bytes / TEXT_PER_WIRE_BYTE).clamp(least, MAX_UPDATE_BYTES)
     }
 
     /// Notes that a server which the client chose by itself described an update of this length.
@@ -96,9 +102,9 @@ impl SizeLimit {
         }
     }
 
-    /// Takes a lone witness's word, for a client that has no list, unless one of those who `answered`
+    /// Takes a lone witness's word, for a client that can't do without, unless one of those who `answered`
     /// is another server. Returns that witness if the limit has risen.
-    pub(crate) fn believe_lone_witness<'a>(
+    pub fn believe_lone_witness<'a>(
         &mut self,
         mut answered: impl Iterator<Item = &'a Endpoint>,
     ) -> Option<&Endpoint> {
@@ -106,9 +112,9 @@ impl SizeLimit {
         let witness = claim
             .map(|(server, ..)| server)
             .or(self.introduced.as_ref())?;
-        let is_believed = self.text_bytes < LONE_TEXT_BYTES && answered.all(|it| it == witness);
+        let is_believed = !self.is_lone && answered.all(|it| it == witness);
         is_believed.then(|| {
-            self.text_bytes = LONE_TEXT_BYTES;
+            self.is_lone = true;
             witness
         })
     }

@@ -31,6 +31,11 @@ pub const MAX_DOCUMENT_BYTES: usize = 48 << 20;
 /// The longest text of an annex. [`MAX_RETIRED`] keys take a tenth of it.
 pub const MAX_ANNEX_BYTES: usize = 48 << 20;
 
+/// The largest delta or snapshot of a list, of its map or of its annex, each by itself. Relays choose most of either text,
+/// so it needn't shrink at all. A client with nobody else to ask reads this much on one source's word.
+pub const MAX_PART_BYTES: usize = MAX_DOCUMENT_BYTES;
+const _: () = assert!(MAX_ANNEX_BYTES <= MAX_PART_BYTES);
+
 /// The largest delta or snapshot, with its annex. An encoding is shorter than its texts.
 pub const MAX_DELTA_BYTES: usize = MAX_DOCUMENT_BYTES + MAX_ANNEX_BYTES;
 

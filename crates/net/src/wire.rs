@@ -80,7 +80,8 @@ pub const WAIT: HeaderName = HeaderName::from_static("lanternway-wait");
 pub const STARTER: HeaderName = HeaderName::from_static("lanternway-starter");
 /// On a reply to that, the lengths of the snapshot and of each delta, with commas between them.
 pub const PARTS: HeaderName = HeaderName::from_static("lanternway-parts");
-/// On the same, the length of the list's body, which bounds what a stranger may send in its place.
+/// On the same, the length of the list's body, of its annex or of their snapshot, whichever is longest.
+/// That bounds what a stranger may send in its place.
 pub const LIST_BYTES: HeaderName = HeaderName::from_static("lanternway-list-bytes");
 /// On a 409 to an upload, the revision that the next descriptor must exceed.
 pub const REVISION: HeaderName = HeaderName::from_static("lanternway-revision");

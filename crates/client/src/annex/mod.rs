@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use lanternway_download::{Caches, Guards, Server, SizeLimit};
 use lanternway_format::{AgeError, AnyDocument as _, Document, LeanDocument, Period};
+use lanternway_net::http::HttpError;
 use lanternway_net::time::{Instant, timeout_at};
 use tokio::sync::Notify;
 
@@ -141,6 +142,7 @@ impl Client {
         let silence = self.0.settings.policy.patience * SILENT_PATIENCES;
         let (began, mut slow) = (Instant::now(), SLOW);
         let (mut moved_on, mut asks_next) = (0, true);
+        let mut answered = Vec::<Server>::new();
         loop {
             if std::mem::take(&mut asks_next)
                 && let Some(server) = servers.next()
@@ -159,10 +161,23 @@ impl Client {
                 }
             };
             let (asked, fault) = match ended {
-                None => return Err(AnnexError { faults }),
+                None => {
+                    let lone = limit.believe_lone_witness(answered.iter().map(|it| &it.endpoint));
+                    let Some(server) = answered.iter().find(|it| Some(&it.endpoint) == lone) else {
+                        return Err(AnnexError { faults });
+                    };
+                    open.push(Box::pin(request(server.clone(), &limit).run()));
+                    continue;
+                }
                 Some((_, Ok(whole))) => return Ok(whole),
                 Some((asked, Err(fault))) => (asked, fault),
             };
+            if !matches!(
+                fault,
+                Fault::Http(HttpError::Connect(_) | HttpError::Timeout(_))
+            ) {
+                answered.push(asked.server.clone());
+            }
             if fault.is_outsized() {
                 limit.handle_claim(caches, &asked.server.endpoint, u64::MAX);
                 if limit.text_bytes() > asked.text_bytes {

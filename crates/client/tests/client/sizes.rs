@@ -8,7 +8,7 @@ use lanternway_codec::DecodeError;
 use lanternway_download::machine::{Action, Answer, Download, Event};
 use lanternway_download::{Guards, Job, Offence, Policy};
 use lanternway_format::testing::entry;
-use lanternway_format::{Document, Period};
+use lanternway_format::{Document, Form, Period, limits::MAX_PART_BYTES};
 use lanternway_net::seal::Outline;
 
 use crate::mock::{Cache, Conduct::Honest, Links, address};
@@ -74,7 +74,8 @@ async fn annex_from(
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_annex_expands_far_past_the_list_held_only_if_two_witnesses_agree() {
+async fn an_annex_expands_far_past_the_list_held_only_if_two_witnesses_agree_or_one_alone_answers()
+{
     // The annex has 11 MB of text, and is short on the wire.
     let list = |world: &World| {
         let mut entries: Vec<_> = (0..4000).map(entry).collect();
@@ -83,11 +84,12 @@ async fn an_annex_expands_far_past_the_list_held_only_if_two_witnesses_agree() {
         }
         world.test.sign(world.test.body(Period(100), None, entries))
     };
-    let fault = &annex_from(list, &[None]).await.unwrap_err().faults[0];
-    assert!(
-        fault.ends_with(&DecodeError::DocumentTooLarge.to_string()),
-        "{fault}"
-    );
+    let error = annex_from(list, &[None, Some(vec![0xff])])
+        .await
+        .unwrap_err();
+    let is_too_large = |it: &String| it.ends_with(&DecodeError::DocumentTooLarge.to_string());
+    assert!(error.faults.iter().any(is_too_large), "{error}");
+    annex_from(list, &[None]).await.unwrap();
     annex_from(list, &[None, None]).await.unwrap();
 }
 
@@ -220,15 +222,21 @@ fn the_blocks_of_a_story_are_dropped_when_its_source_tells_another() {
 }
 
 #[test]
-fn a_lone_server_is_believed_up_to_eight_mebibytes_and_only_if_no_other_answers() {
+fn a_lone_server_is_believed_up_to_what_any_reader_takes_and_only_if_no_other_answers() {
     for (fallbacks, is_only, length, is_read) in [
-        (1, false, 8 << 20, true),
-        (1, false, (8 << 20) + 1, false),
+        (1, false, MAX_PART_BYTES, true),
+        (1, false, MAX_PART_BYTES + 1, false),
         (2, false, 8 << 20, false),
-        (1, true, 8 << 20, true),
-        (1, true, (8 << 20) + 1, false),
+        (1, true, MAX_PART_BYTES, true),
+        (1, true, MAX_PART_BYTES + 1, false),
     ] {
         let outline = zeros(length);
+        let of_map = Outline {
+            form: Form::Map,
+            ..outline.clone()
+        };
+        let starts = ranges_asked_for(fallbacks, is_only, |_| of_map.clone());
+        assert_eq!(!starts.is_empty(), is_read);
         let starts = ranges_asked_for(fallbacks, is_only, |_| outline.clone());
         assert_eq!(
             !starts.is_empty(),

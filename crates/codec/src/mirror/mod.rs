@@ -15,11 +15,6 @@ pub use transfer::{Folder, Head};
 
 use crate::DecodeError;
 
-/// The longest file that a client reads, but for an annex. A snapshot of this length has over 100,000 relays.
-const MAX_FILE_BYTES: usize = 8 << 20;
-/// The most text that one delta may expand to before its signatures are checked.
-const MAX_TEXT_BYTES: usize = 32 << 20;
-
 /// Why a mirror gave no list. `E` is its [`Folder`]'s own error.
 #[derive(Debug, thiserror::Error)]
 pub enum Error<E> {

@@ -12,7 +12,7 @@ use lanternway_format::{
 
 use super::files::{INDEX_PATH, Index, REACHES, Recipe, annex_path, recipe_path};
 use super::transfer::{Route, Visit};
-use super::{Error, Flaw, Folder, MAX_TEXT_BYTES};
+use super::{Error, Flaw, Folder};
 
 /// What a client asks of a mirror.
 #[derive(Clone, Copy)]
@@ -100,11 +100,9 @@ pub async fn annex<F: Folder>(
         Visit::new(folder, nonce),
         annex_path(list.period(), base.is_some()),
     );
-    // Relays choose most of its text, which needn't compress.
-    visit.limit_bytes = MAX_TEXT_BYTES;
     let join = |bytes: Vec<u8>| {
         let base = base.map(|base| &**base.body());
-        let whole = crate::decode_annex_within(list, base, &bytes, MAX_TEXT_BYTES);
+        let whole = crate::decode_annex(list, base, &bytes);
         let whole = whole.map_err(|error| Flaw::from(error).at(&path))?;
         (trust.verify(whole)).map_err(|error| Flaw::from(error).at(&path))
     };
@@ -319,6 +317,6 @@ impl Want<'_> {
         if list.is_some_and(|last| period <= last.period()) {
             return Err(Flaw::OtherList);
         }
-        Ok(trust.verify(crate::decode_held_within(base, step, MAX_TEXT_BYTES)?)?)
+        Ok(trust.verify(crate::decode_held_within(base, step, usize::MAX)?)?)
     }
 }

@@ -1,9 +1,10 @@
 //! Getting whole files out of a [`Folder`].
 
+use lanternway_format::limits::MAX_PART_BYTES;
 use lanternway_format::{Digest, Period, Timestamp};
 
 use super::files::Snapshot;
-use super::{Error, Flaw, MAX_FILE_BYTES};
+use super::{Error, Flaw};
 
 /// A snapshot is kept in so many parts. A mirror could recognise a client that resumed at any byte of its choice.
 const KEPT_PARTS: usize = 8;
@@ -64,8 +65,6 @@ pub(super) struct Visit<'a, F> {
     pub folder: &'a mut F,
     /// That of the last reply.
     pub head: Option<Head>,
-    /// The most that [`get`](Self::get) reads.
-    pub limit_bytes: usize,
     nonce: u32,
     /// The snapshots that were damaged even past the proxies. None is fetched a third time.
     damaged: Vec<Digest>,
@@ -85,7 +84,6 @@ impl<'a, F: Folder> Visit<'a, F> {
         Self {
             folder,
             head: None,
-            limit_bytes: MAX_FILE_BYTES,
             nonce,
             damaged: Vec::new(),
         }
@@ -95,16 +93,16 @@ impl<'a, F: Folder> Visit<'a, F> {
         self.open(path, route, 0).await?;
         let mut bytes = Vec::new();
         while self.folder.read(&mut bytes).await.map_err(Error::Folder)? {
-            if bytes.len() > self.limit_bytes {
-                return Err(Flaw::TooLarge(self.limit_bytes).at(path));
+            if bytes.len() > MAX_PART_BYTES {
+                return Err(Flaw::TooLarge(MAX_PART_BYTES).at(path));
             }
         }
         Ok(bytes)
     }
 
     pub async fn snapshot(&mut self, snapshot: Snapshot) -> Result<Vec<u8>, Error<F::Error>> {
-        if snapshot.length > MAX_FILE_BYTES {
-            return Err(Flaw::TooLarge(MAX_FILE_BYTES).at(&snapshot.path()));
+        if snapshot.length > MAX_PART_BYTES {
+            return Err(Flaw::TooLarge(MAX_PART_BYTES).at(&snapshot.path()));
         }
         if self.damaged.contains(&snapshot.digest) {
             return Err(Flaw::Damaged.at(&snapshot.path()));

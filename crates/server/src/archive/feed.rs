@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures_util::future::join_all;
 use http::HeaderMap;
-use lanternway_format::Period;
+use lanternway_format::{Document, Period, limits::entry_bytes};
 use lanternway_net::wire;
 use tokio::sync::watch;
 
@@ -47,6 +47,13 @@ pub(crate) struct Offer {
     so_far: watch::Sender<BytesMut>,
 }
 
+/// About the length of a document's list or of its annex, whichever is longer. Relays' contacts can make that the annex.
+pub(crate) fn longer_text_bytes(document: &Document) -> usize {
+    let entries = document.body().entries.iter();
+    let annex_bytes = entries.map(|it| entry_bytes(&it.profile).1).sum();
+    document.body_bytes().max(annex_bytes)
+}
+
 impl Archive {
     pub(crate) fn offer(&self, head: Head) -> Offer {
         let (so_far, receiver) = watch::channel(BytesMut::new());
@@ -61,7 +68,7 @@ impl Archive {
         if let Some(coming) = self.shared.index().coming.upgrade() {
             return Some(Feed::clone(&coming));
         }
-        let list_bytes = Some(self.newest()?.body_bytes() as u64);
+        let text_bytes = longer_text_bytes(&self.newest()?);
         let snapshot = self.after(Period(0))?;
         let parents = (self.chain().into_iter().take(COMMON_LAG)).map_while(|it| self.before(it));
         let items = [snapshot].into_iter().chain(parents);
@@ -76,7 +83,7 @@ impl Archive {
         let head = Head {
             period: snapshot.target,
             parts: parts.iter().map(Bytes::len).collect(),
-            list_bytes,
+            list_bytes: Some(text_bytes.max(snapshot_bytes) as u64),
         };
         let body = Body::Built(parts);
         Some(Feed { head, body })

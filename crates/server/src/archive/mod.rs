@@ -47,7 +47,7 @@ use tokio::sync::{oneshot, watch};
 use bygone_bodies::Reuse;
 pub(crate) use content::{Content, Padded, Taking};
 use disk::Disk;
-pub(crate) use feed::{Feed, Head, Offer};
+pub(crate) use feed::{Feed, Head, Offer, longer_text_bytes};
 pub(crate) use hints::Hints;
 pub use replies::etag;
 pub(crate) use replies::{Finished, Form, Item};

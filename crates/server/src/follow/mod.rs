@@ -26,6 +26,7 @@ use rand::{Rng as _, SeedableRng as _};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::archive::longer_text_bytes;
 use crate::{Archive, Gate};
 use sources::{Kind, Sources, glances, search_step};
 use start::Start;
@@ -478,7 +479,7 @@ impl Follower {
     fn limit_bytes(&self, source: &Endpoint, base: Option<&Document>) -> usize {
         let newest = self.archive.newest();
         match base.or(newest.as_ref()) {
-            Some(base) if !self.is_known(source) => limit_beside(base.body_bytes()),
+            Some(base) if !self.is_known(source) => limit_beside(longer_text_bytes(base)),
             _ => usize::MAX,
         }
     }

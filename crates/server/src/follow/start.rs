@@ -216,7 +216,7 @@ impl Follower {
         let parent = self.check(
             delta,
             Some(child),
-            limit_beside(child.body_bytes()),
+            limit_beside(crate::archive::longer_text_bytes(child)),
             is_parent,
         );
         parent.await.inspect_err(|_| self.end_feed()).ok()

@@ -27,6 +27,12 @@ pub(super) enum Download {
     NoPeriod,
 }
 
+/// Whether no other spelling of this path is as short. A proxy keeps a copy for each, so it may keep only this one's.
+pub(super) fn is_spelled_plainly(uri: &Uri) -> bool {
+    let is_plain = |part: &str| part == "0" || !part.is_empty() && !part.starts_with(['0', '+']);
+    uri.path().split('/').skip(1).all(is_plain)
+}
+
 impl Download {
     /// `None` for a path that belongs to the host.
     pub(super) fn parse(uri: &Uri) -> Option<Self> {

@@ -197,3 +197,17 @@ async fn a_cache_follows_no_referral_to_an_address_that_no_cache_may_have() {
         following.abort();
     }
 }
+
+#[tokio::test]
+async fn the_bound_that_a_feed_states_has_room_for_an_annex_that_is_far_longer_than_its_list() {
+    let (test, mut entries) = (network_at(1, |_| {}), relays(1000));
+    for entry in &mut entries {
+        let contact = format!("{:x<256}", entry.id().to_string());
+        entry.profile.contact = Some(contact.parse().unwrap());
+    }
+    let documents = chain(&test, 1..=1, entries);
+    let host = Host::open(&test, &documents, Limits::default());
+    let reply = ask(host.address, as_starter("none")).await;
+    let stated = wire::number(reply.headers(), &wire::LIST_BYTES).unwrap() as usize;
+    assert!(stated >= documents[0].annex_text().len() * 9 / 10);
+}

@@ -130,3 +130,25 @@ async fn a_cache_that_boots_at_its_saved_time_lets_nothing_be_kept_until_others_
     assert_eq!(lifetime_after_a_boot(None).await, "no-store");
     assert_ne!(lifetime_after_a_boot(Some(2)).await, "no-store");
 }
+
+#[tokio::test]
+async fn strangers_cannot_have_a_proxy_keep_one_reply_under_endless_paths() {
+    let test = network_at(9, |_| {});
+    let host = Host::open(&test, &chain(&test, 7..=9, relays(3)), Limits::default());
+    for (kept, others) in [
+        ("/v1/document/9", ["/v1/document/09", "/v1/document/+9"]),
+        ("/v1/update/0", ["/v1/update/00", "/v1/update/6"]),
+        (
+            "/v1/annex-update/9/0",
+            ["/v1/annex-update/9//0", "/v1/annex-update/9/77"],
+        ),
+    ] {
+        let kept = fetch(host.address, kept).await;
+        assert_ne!(kept.headers()["cache-control"], "no-store");
+        for path in others {
+            let reply = fetch(host.address, path).await;
+            assert_eq!(reply.body(), kept.body(), "{path}");
+            assert_eq!(reply.headers()["cache-control"], "no-store", "{path}");
+        }
+    }
+}

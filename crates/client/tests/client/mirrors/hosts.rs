@@ -130,6 +130,24 @@ async fn with_every_server_blocked_the_annex_comes_from_the_network_files_mirror
 
 #[tokio::test(start_paused = true)]
 #[ignore = "long"]
+async fn a_list_that_hardly_shrinks_comes_from_a_mirror() {
+    let scene = Scene::new(&[]);
+    let with_noise = |number: u32| {
+        let noise = (0..90u8).flat_map(|part| Digest::of_value(&(number, part)).0);
+        let word = String::from_iter(noise.map(|it| char::from(b'!' + it % 94)));
+        let mut entry = entry(number);
+        entry.extension = format!(" {word}").parse().unwrap();
+        entry
+    };
+    let test = &scene.world.test;
+    let list = test.sign(test.body(Period(100), None, (0..4000).map(with_noise).collect()));
+    assert!(lanternway_codec::encode_lean(None, &list.to_lean()).len() > 8 << 20);
+    scene.net.a.publish(&[list], 100, 100);
+    scene.from(&[A]).build().unwrap().refresh().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn an_annex_may_be_longer_than_any_snapshot() {
     let scene = Scene::new(&[]);
     let with_contact = |number: u32| {
