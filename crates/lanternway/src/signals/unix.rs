@@ -2,7 +2,7 @@
 
 use std::ffi::c_int;
 use std::io::{self, IsTerminal as _};
-use std::os::fd::AsFd as _;
+use std::os::fd::{AsFd as _, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -51,13 +51,16 @@ pub fn install(runs_until_stopped: bool) -> io::Result<()> {
             flag::register_conditional_shutdown(signal, code, STOPS_AT_ONCE.clone())?;
         }
     }
-    Ok(SigSet::all().thread_unblock()?)
+    SigSet::all().thread_unblock()?;
+    match runs_until_stopped {
+        true => end_a_stop_that_hangs(),
+        false => Ok(()),
+    }
 }
 
 /// Catches the signals from now on. The future is ready once one asks for a stop, or the terminal is closed.
 pub fn stopped() -> io::Result<impl Future<Output = ()>> {
     let (mut stops, mut hang_ups) = (Caught::new(STOPS)?, Caught::new(HANG_UPS)?);
-    end_a_stop_that_hangs()?;
     STOPS_AT_ONCE.store(false, SeqCst);
     let closed_at = (has_terminal() && !*IS_DETACHED).then(time_closing);
     let is_just_closed = move || {
@@ -83,9 +86,23 @@ pub fn stopped() -> io::Result<impl Future<Output = ()>> {
 
 /// Whatever the other threads wait for, a stop ends the process. Every program's files outlast a kill.
 fn end_a_stop_that_hangs() -> io::Result<()> {
-    let mut stops = pipe_for(STOPS)?;
+    let mut stops = vec![OwnedFd::from(pipe_for(STOPS)?)];
+    // Linux may give the signal to a thread that waits for the disk, whose handler then never runs. This shows
+    // a signal that is still pending, and nothing reads it.
+    #[cfg(target_os = "linux")]
+    {
+        use nix::sys::signal::Signal;
+        use nix::sys::signalfd::{SfdFlags, SignalFd};
+        let set = SigSet::from_iter(STOPS.into_iter().flat_map(Signal::try_from));
+        stops.push(SignalFd::with_flags(&set, SfdFlags::SFD_CLOEXEC)?.into());
+    }
     let watch = move || {
-        if io::Read::read_exact(&mut stops, &mut [0]).is_ok() {
+        let polled = stops
+            .iter_mut()
+            .map(|it| PollFd::new((*it).as_fd(), PollFlags::POLLIN));
+        let mut polled = Vec::from_iter(polled);
+        let mut outcomes = std::iter::repeat_with(|| poll(&mut polled, PollTimeout::NONE));
+        if let Some(Ok(_)) = outcomes.find(|it| *it != Err(Errno::EINTR)) {
             std::thread::sleep(LONGEST_STOP);
             // The log may be on that very disk.
             let warn = || tracing::warn!("stopping without a read or a write that has not ended");
