@@ -102,6 +102,7 @@ impl Committer {
         let writing = &Writing {
             committer: &self,
             folders: store.folders.clone(),
+            leases: store.leases.clone(),
             news: turns.for_writers.clone(),
             failures: Default::default(),
         };

@@ -1,18 +1,19 @@
 //! Keeping a folder to one process, on this host or any other that shares it.
 
 use std::fs::{File, TryLockError};
+use std::io;
 use std::os::unix::fs::OpenOptionsExt as _;
 use std::path::Path;
 
 use crate::config::FileError;
 
-/// It is empty, and hidden so that a command on `keys/*` doesn't meet it.
-const LOCK_FILE: &str = ".in-use";
+/// It is hidden, so that a command on `keys/*` doesn't meet it.
+pub(crate) const LOCK_FILE: &str = ".in-use";
 
-/// A folder is its holder's until this is dropped.
+/// A folder is its holder's until this is dropped. Where two holders would do harm, use a [`Lease`](crate::Lease).
 ///
-/// It takes two locks. The one on the folder is all that release 0.5 knows, and needs no write. But NFS keeps that
-/// one to its own host, and passes on only those on files.
+/// It takes two locks. The one on the folder needs no write. But NFS keeps that one to its own host, and passes on only
+/// those on files.
 #[derive(Debug)]
 pub struct FolderLock {
     folder: File,
@@ -22,30 +23,14 @@ pub struct FolderLock {
 impl FolderLock {
     /// The error is `if_taken` if another process keeps the folder.
     pub fn take(dir: &Path, if_taken: &str) -> Result<Self, FileError> {
-        let wait = |path: &Path, lock: &dyn Fn() -> Result<(), TryLockError>| {
-            let taken = crate::take_over(lock, |it| matches!(it, TryLockError::WouldBlock));
-            taken.map_err(|error| match error {
-                TryLockError::WouldBlock => FileError::new(dir, if_taken),
-                TryLockError::Error(error) => FileError::new(path, error),
-            })
-        };
-        let folder = File::open(dir).map_err(|error| FileError::new(dir, error))?;
-        wait(dir, &|| folder.try_lock())?;
-
+        let folder = lock_folder(dir, if_taken)?;
         let path = dir.join(LOCK_FILE);
-        // A full or read-only disk must stop no server. If the file can't be made, nobody holds it.
-        let _ = crate::privacy::create(&path, &path);
-        let open = |writes| {
-            // Opening a pipe would block, and a link may lead anywhere.
-            let flags = libc::O_NONBLOCK | libc::O_NOFOLLOW;
-            (File::options().read(true).write(writes))
-                .custom_flags(flags)
-                .open(&path)
-        };
-        let file = match (open(true), open(false)) {
-            (Ok(file), _) => Some(wait(&path, &|| file.try_lock()).map(|()| file)?),
+        let wait = |lock: &dyn Fn() -> _| wait_for(lock, (dir, &path), if_taken);
+        // A full or read-only disk must stop no cache and no relay.
+        let file = match (open_or_make(&path), open(&path, false)) {
+            (Ok(file), _) => Some(wait(&|| file.try_lock()).map(|()| file)?),
             // NFS gives a reader only a shared lock, which still keeps it apart from every writer.
-            (_, Ok(file)) => Some(wait(&path, &|| file.try_lock_shared()).map(|()| file)?),
+            (_, Ok(file)) => Some(wait(&|| file.try_lock_shared()).map(|()| file)?),
             _ => None,
         };
         Ok(Self {
@@ -58,6 +43,41 @@ impl FolderLock {
     pub fn folder(&self) -> &File {
         &self.folder
     }
+}
+
+pub(crate) fn lock_folder(dir: &Path, if_taken: &str) -> Result<File, FileError> {
+    let folder = File::open(dir).map_err(|error| FileError::new(dir, error))?;
+    wait_for(&|| folder.try_lock(), (dir, dir), if_taken).map(|()| folder)
+}
+
+/// Gives a holder that is ending time to let go of the lock on `path`.
+pub(crate) fn wait_for(
+    lock: &dyn Fn() -> Result<(), TryLockError>,
+    (dir, path): (&Path, &Path),
+    if_taken: &str,
+) -> Result<(), FileError> {
+    let taken = crate::take_over(lock, |it| matches!(it, TryLockError::WouldBlock));
+    taken.map_err(|error| match error {
+        TryLockError::WouldBlock => FileError::new(dir, if_taken),
+        TryLockError::Error(error) => FileError::new(path, error),
+    })
+}
+
+/// Opens the lock's file for writing.
+pub(crate) fn open_or_make(path: &Path) -> io::Result<File> {
+    let made = crate::privacy::create(path, path).map(drop);
+    open(path, true).map_err(|error| match (error.kind(), made) {
+        (io::ErrorKind::NotFound, Err(cause)) => cause,
+        _ => error,
+    })
+}
+
+pub(crate) fn open(path: &Path, writes: bool) -> io::Result<File> {
+    // Opening a pipe would block, and a link may lead anywhere.
+    let flags = libc::O_NONBLOCK | libc::O_NOFOLLOW;
+    (File::options().read(true).write(writes))
+        .custom_flags(flags)
+        .open(path)
 }
 
 #[cfg(test)]

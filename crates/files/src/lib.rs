@@ -17,6 +17,8 @@ pub mod fs;
 mod housekeeping;
 #[cfg(feature = "operator")]
 pub mod keyring;
+#[cfg(all(unix, feature = "operator"))]
+mod lease;
 #[cfg_attr(target_family = "wasm", expect(clippy::disallowed_methods))]
 mod lock;
 #[cfg(feature = "operator")]
@@ -39,6 +41,8 @@ pub use folder::{AUTHORITY_RECORDS, check_not_an_authoritys, create_dir, create_
 #[cfg(unix)]
 pub use folder_lock::FolderLock;
 pub use housekeeping::clear_away;
+#[cfg(all(unix, feature = "operator"))]
+pub use lease::Lease;
 pub use lock::Lock;
 #[cfg(unix)]
 pub use privacy::make_private;

@@ -5,7 +5,7 @@ use std::{
     fmt, iter,
     path::Path,
     sync::{
-        Mutex,
+        Arc, Mutex,
         mpsc::{Receiver, RecvTimeoutError, Sender},
     },
     time::{Duration, Instant},
@@ -20,7 +20,7 @@ use super::{Committer, News, order::Writes};
 use crate::{
     inbox::Closed,
     link::LANES,
-    store::{Change, Folders, Marker, NextMarker, Records, Table},
+    store::{Change, Folders, Leases, Marker, NextMarker, Records, Table},
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -28,6 +28,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Writing<'a> {
     pub committer: &'a Committer,
     pub folders: Folders,
+    pub leases: Arc<Leases>,
     pub news: Sender<News>,
     /// By alert and writer, so that one writer's success doesn't hide another's failure.
     pub failures: Mutex<BTreeMap<(&'static str, Writer), String>>,
@@ -63,6 +64,7 @@ impl Writing<'_> {
                 Err(RecvTimeoutError::Disconnected) => break,
                 Err(RecvTimeoutError::Timeout) => {
                     self.check_present(records.table.missing_file())?;
+                    self.check_leases()?;
                     self.tell(News::Idle)?;
                     continue;
                 }
@@ -71,7 +73,7 @@ impl Writing<'_> {
                 .chain(turns.try_iter())
                 .flatten()
                 .collect();
-            let write = |it: &mut Records| it.apply(&changes);
+            let write = |it: &mut Records| self.leases.guard(|| it.apply(&changes));
             let next = self.persist(Writer::Records, records, write, |it| {
                 it.table.missing_file()
             })?;
@@ -97,18 +99,26 @@ impl Writing<'_> {
         drafts: &Receiver<(NextMarker, usize)>,
     ) -> Result<(), Closed> {
         loop {
-            self.report_key_folder(Writer::Markers, marker.failure());
             match drafts.recv_timeout(RETRY_INTERVAL) {
                 Ok(first) => {
                     let latest = |(_, before), (next, count)| (next, before + count);
                     let (next, markers) = drafts.try_iter().fold(first, latest);
-                    self.watched(|| marker.take(next));
+                    let write = |(marker, next): &mut (&mut Marker, NextMarker)| {
+                        self.leases.guard(|| marker.take(next))
+                    };
+                    self.persist(Writer::Markers, &mut (&mut *marker, next), write, |_| None)?;
                     self.tell(News::Durable(Writes {
                         markers,
                         ..Writes::default()
                     }))?;
                 }
-                Err(RecvTimeoutError::Timeout) => marker.retry(),
+                Err(RecvTimeoutError::Timeout) => {
+                    let spoilt = marker.spoilt();
+                    let mend = |value: Vec<u8>| self.leases.guard(|| marker.write(&value)).err();
+                    let failure = spoilt.and_then(mend);
+                    let failure = failure.map(|it| it.to_string());
+                    self.report_key_folder(Writer::Markers, failure.as_deref());
+                }
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
         }
@@ -184,6 +194,7 @@ impl Writing<'_> {
             }
             self.tell(News::Failed)?;
             self.check_present(missing(part))?;
+            self.check_leases()?;
             if self.committer.stop.is_cancelled() {
                 return Err(Closed);
             }
@@ -196,6 +207,15 @@ impl Writing<'_> {
         let gone = self.folders.missing().or(missing);
         if let Some(path) = gone.or(self.committer.archive.missing_folder()) {
             error!("{} is gone; start the authority again", path.display());
+            return Err(Closed);
+        }
+        Ok(())
+    }
+
+    /// Fails if another host may have used the folders. Only a start reads them again.
+    fn check_leases(&self) -> Result<(), Closed> {
+        if let Some(cause) = self.watched(|| self.leases.loss()) {
+            error!("{cause}; make sure that no other host runs this authority, and start it again");
             return Err(Closed);
         }
         Ok(())
@@ -214,7 +234,7 @@ impl Writing<'_> {
         }
     }
 
-    /// A hand-over will need a key folder that takes writes, and no peer's message may be the first to show that.
+    /// For a write there that nothing waits for.
     fn report_key_folder(&self, writer: Writer, failure: Option<&str>) {
         self.report("key folder", writer, failure.map(String::from));
     }

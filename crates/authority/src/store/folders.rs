@@ -6,10 +6,10 @@ use std::{
     io,
     os::unix::fs::MetadataExt as _,
     path::{Path, PathBuf},
+    sync::Mutex,
 };
 
-use lanternway_files::FolderLock;
-use lanternway_files::config::FileError;
+use lanternway_files::{FolderLock, Lease, config::FileError};
 use lanternway_format::{Digest, PublicKey};
 use rustix::{fs::Access, io::Errno};
 
@@ -28,13 +28,45 @@ fn runtime_parent(list: &OsStr) -> PathBuf {
     first.unwrap_or("/dev/shm".into())
 }
 
+const IF_TAKEN: &str =
+    "another authority is using this folder; each needs its own keys, data_dir and runtime_dir";
+
 /// Creates the folder if need be, and locks it.
 pub fn claim(folder: &Path) -> Result<FolderLock, FileError> {
     lanternway_files::create_private_dir(folder)?;
-    FolderLock::take(
-        folder,
-        "another authority is using this folder; each needs its own keys, data_dir and runtime_dir",
-    )
+    FolderLock::take(folder, IF_TAKEN)
+}
+
+/// The key folder and the data folder, which other hosts may have mounted too.
+pub struct Leases(Mutex<[Lease; 2]>);
+
+impl Leases {
+    /// Creates them if need be.
+    pub fn take(keys: &Path, data: &Path) -> Result<Self, FileError> {
+        let take = |folder| {
+            lanternway_files::create_private_dir(folder)?;
+            Lease::take(folder, rand::random(), IF_TAKEN)
+        };
+        Ok(Self(Mutex::new([take(keys)?, take(data)?])))
+    }
+
+    pub fn confirm(&self) -> Result<(), FileError> {
+        let mut all = self.0.lock().expect("no holder panics");
+        all.iter_mut().try_for_each(Lease::confirm)
+    }
+
+    /// Writes only into folders that are still ours. If it succeeds, a host that takes them later reads what it wrote.
+    pub fn guard<T>(&self, write: impl FnOnce() -> Result<T, FileError>) -> Result<T, FileError> {
+        self.confirm()?;
+        let written = write()?;
+        self.confirm().map(|()| written)
+    }
+
+    /// Why no write can succeed again, if another host may have used a folder.
+    pub fn loss(&self) -> Option<FileError> {
+        let mut all = self.0.lock().expect("no holder panics");
+        (all.iter_mut()).find_map(|it| it.confirm().err().filter(|_| it.is_lost()))
+    }
 }
 
 /// Whether a start could use this runtime folder. It changes nothing.

@@ -18,8 +18,8 @@ impl Store {
     /// What the committer's threads do, one after the other.
     pub(super) fn apply(&mut self, changes: &[Change]) -> Result<(), FileError> {
         self.write_label()?;
-        if let Some(next) = self.records.apply(changes)? {
-            self.marker.take(next);
+        if let Some(mut next) = self.leases.guard(|| self.records.apply(changes))? {
+            self.marker.take(&mut next)?;
         }
         self.journal.apply(changes)
     }
@@ -193,16 +193,34 @@ fn the_marker_outlives_a_lost_disk_and_a_damaged_one_is_none() {
 }
 
 #[test]
-fn a_key_folder_that_takes_no_writes_is_reported_at_the_start() {
+fn a_start_whose_marker_cannot_be_written_leaves_the_data_as_the_old_marker_knows_it() {
     let folders = Folders::new();
-    assert_eq!(folders.open().unwrap().0.marker.failure(), None);
+    folders.run();
     // Permissions wouldn't stop a test that runs as root.
-    let file = folders.config.keys.join(MARKER_KEY);
-    fs::remove_file(&file).unwrap();
+    let [file, aside] = [MARKER_KEY, "aside"].map(|it| folders.config.keys.join(it));
+    fs::rename(&file, &aside).unwrap();
     fs::create_dir(&file).unwrap();
-    let (store, _) = folders.open().unwrap();
-    let cause = store.marker.failure().unwrap();
-    assert!(cause.contains("make it writable"), "{cause}");
+    let failure = folders.open().unwrap().0.apply(&[]).unwrap_err();
+    assert_eq!(failure.path, file);
+    fs::remove_dir(&file).unwrap();
+    fs::rename(&aside, &file).unwrap();
+    fs::remove_file(folders.journal()).unwrap();
+    let name = (StoragePlace::Disk, COPIED_KEY.into());
+    assert!(!folders.open().unwrap().1.contains_key(&name));
+}
+
+#[test]
+fn nothing_is_written_once_another_host_has_taken_a_folder() {
+    let places: [fn(&Config) -> &PathBuf; 2] = [|it| &it.keys, |it| &it.data_dir];
+    for folder in places {
+        let folders = Folders::new();
+        let (mut store, _) = folders.open().unwrap();
+        fs::write(folder(&folders.config).join(".in-use"), "another").unwrap();
+        let changes = PLACES.map(|place| change(place, "key", Some("value")));
+        assert!(store.apply(&changes).is_err() && store.leases.loss().is_some());
+        drop(store);
+        assert_eq!(folders.surviving_places(), []);
+    }
 }
 
 #[test]
@@ -495,9 +513,7 @@ fn the_marker_is_written_once_the_key_folder_has_room_again() {
     fs::create_dir_all(&file).unwrap();
     let (mut store, _) = folders.open().unwrap();
     fs::remove_dir(&file).unwrap();
-    std::thread::sleep(Duration::from_millis(300));
-    store.marker.retry();
-    assert_eq!(store.marker.failure(), None);
+    store.apply(&[]).unwrap();
     let written = Marked::read(&store.marker).unwrap().runs;
     assert_eq!(
         written.latest.started,
@@ -520,12 +536,14 @@ fn the_data_of_a_later_release_is_refused_and_left_alone() {
 }
 
 #[test]
-fn a_fence_that_could_not_be_made_at_the_start_is_made_with_the_next_marker() {
+fn nothing_is_stored_until_the_fence_is_made() {
     let folders = Folders::new();
     let fence = folders.config.keys.join(lanternway_files::pledges::FENCE);
+    folders::claim(&folders.config.keys).unwrap();
+    std::os::unix::fs::symlink("nowhere", &fence).unwrap();
     let (mut store, _) = folders.open().unwrap();
-    fs::remove_dir(&fence).unwrap();
-    let count = change(StoragePlace::Keys, MARKER_KEY, Some("1"));
-    store.apply(&[count]).unwrap();
+    assert!(store.apply(&[]).is_err());
+    fs::remove_file(&fence).unwrap();
+    store.apply(&[]).unwrap();
     assert!(fence.is_dir());
 }

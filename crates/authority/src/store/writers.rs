@@ -11,7 +11,7 @@ use lanternway_format::binary;
 use lanternway_protocol::{MARKER_KEY, REVOCATIONS_KEY, StoragePlace};
 
 use super::{
-    marker::{NextMarker, with_advice},
+    marker::NextMarker,
     pledges,
     table::Table,
     version,
@@ -53,7 +53,7 @@ impl Records {
         for change in pledges.filter(|change| change.key != MARKER_KEY) {
             let written = pledges::write(&self.keys, &change.key, change.value.as_deref());
             match change.key == REVOCATIONS_KEY {
-                true => self.revocations_failure = written.err().as_ref().map(with_advice),
+                true => self.revocations_failure = written.err().map(|it| it.to_string()),
                 false => written?,
             }
         }

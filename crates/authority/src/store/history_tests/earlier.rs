@@ -18,7 +18,7 @@ impl Folders {
         let mut disk = Table::open(&self.disk()).unwrap();
         let before = disk.label().map(|it| it.run).filter(|_| !has_room);
         let runs = Bytes::from(binary::seal(&(label.run, before)));
-        Marker::new(keys, "last-run").write(&runs);
+        Marker::new(keys, "last-run").write(&runs).unwrap();
         if !has_room {
             return self.change_journal("relabeling", &runs);
         }
@@ -42,7 +42,9 @@ impl Folders {
         drop(disk);
         self.note("summed-in", &summed_in);
         self.note("made-as", &FileId::of(&self.disk().metadata().unwrap()));
-        Marker::new(&self.config.keys, MARKER_KEY).write(&count);
+        Marker::new(&self.config.keys, MARKER_KEY)
+            .write(&count)
+            .unwrap();
         self.change_journal(MARKER_KEY, &count);
     }
 
