@@ -11,6 +11,7 @@
 pub mod agreement;
 pub mod handover;
 pub mod hosts;
+pub mod rejoining;
 pub mod replacement;
 pub mod revocation;
 pub mod suite;

@@ -9,6 +9,7 @@ use crate::Committee;
 use crate::agreement::{self, Agreement, Restarts};
 use crate::handover::{self, Handover};
 use crate::hosts::{self, Hosts};
+use crate::rejoining::Rejoining;
 use crate::replacement::{self, Replacement};
 use crate::revocation::{Revocation, Thieves};
 use crate::voiding::{self, Voiding};
@@ -25,6 +26,8 @@ pub enum Case {
     Replacement(Replacement),
     /// One seat on several hosts.
     Hosts(Hosts),
+    /// A rule for rejoining a round after a reboot.
+    Rejoining(Rejoining),
     /// Stolen keys.
     Revocation(Revocation),
     /// A hand-over and a voiding.
@@ -70,6 +73,7 @@ pub fn quick() -> Vec<Case> {
         voided(Committee::FOUR, 1, None),
         vouched(Committee::FOUR, 3, None),
         vouched(Committee::NINE, 2, None),
+        rejoined(6, true, 1),
     ]
 }
 
@@ -85,6 +89,8 @@ pub fn large() -> Vec<Case> {
         moves(2, 4, None),
         moves(3, 3, None),
         voided(Committee::FOUR, 2, None),
+        rejoined(8, true, 3),
+        rejoined(6, false, 2),
         // Last, since it needs over 100 GB.
         change(Committee::NINE, 2, 2, None),
     ]
@@ -133,6 +139,9 @@ pub fn broken() -> Vec<Case> {
         moves(2, 4, Some(hosts::Broken::LostPeersCount)),
         moves(2, 4, Some(hosts::Broken::ReplacedPeersCount)),
         moves(2, 4, Some(hosts::Broken::NumbersNotPassedOn)),
+        rejoined(5, false, 1),
+        rejoined(6, true, 2),
+        rejoined(8, true, 4),
         thefts(1, Thieves::OffPathUnasked),
         thefts(1, Thieves::OnPath),
         thefts(2, Thieves::OnPathWhileOwnerWaits),
@@ -250,6 +259,15 @@ fn moves(movers: usize, changes: u8, broken: Option<hosts::Broken>) -> Case {
     })
 }
 
+fn rejoined(answers: usize, counts_rebooted: bool, snapshots: u8) -> Case {
+    Case::Rejoining(Rejoining {
+        committee: Committee::NINE,
+        answers,
+        counts_rebooted,
+        snapshots,
+    })
+}
+
 fn thefts(stolen: usize, thieves: Thieves) -> Case {
     Case::Revocation(Revocation {
         committee: Committee::NINE,
@@ -299,6 +317,16 @@ impl fmt::Display for Case {
                 committee,
                 format!("seats with two hosts {movers}, changes of host {changes}"),
                 broken.map(|rule| format!(", {rule:?}")),
+            ),
+            Self::Rejoining(Rejoining {
+                committee,
+                answers,
+                counts_rebooted,
+                snapshots,
+            }) => (
+                committee,
+                format!("rejoining on {answers} answers, snapshots {snapshots}"),
+                counts_rebooted.then(|| ", rebooted peers count".into()),
             ),
             Self::Revocation(Revocation {
                 committee,
@@ -354,6 +382,7 @@ impl Case {
             Self::Agreement(model) => explore(model, threads),
             Self::Handover(model) => explore(model, threads),
             Self::Hosts(model) => explore(model, threads),
+            Self::Rejoining(model) => explore(model, threads),
             Self::Voiding(model) => explore(model, threads),
             Self::Vouching(model) => explore(model, threads),
             Self::Replacement(model) => explore(model, threads),
