@@ -22,7 +22,6 @@ mod error;
 mod files;
 mod inbox;
 mod link;
-mod mending;
 mod peers;
 mod public;
 mod replies;

@@ -8,7 +8,6 @@ use lanternway_monitor::{Observed, record::Record};
 use lanternway_net::Clock;
 use lanternway_protocol::Now;
 use tokio::sync::watch;
-use tokio_util::sync::CancellationToken;
 
 use crate::{Config, inbox::Inbox};
 
@@ -24,7 +23,6 @@ pub struct State {
     pub policy: watch::Sender<Arc<Policy>>,
     /// The body of the newest document.
     pub list: watch::Sender<Option<Arc<Body>>>,
-    pub told_to_go_on: CancellationToken,
     pub inbox: Arc<Inbox>,
     pub findings: Arc<Findings>,
     /// The judge's view, which shares `policy`, `list` and `findings`.
@@ -46,7 +44,6 @@ impl State {
             config: watch::Sender::new(Arc::new(config)),
             policy: knowledge.policy.clone(),
             list: knowledge.list.clone(),
-            told_to_go_on: CancellationToken::new(),
             inbox: Arc::default(),
             findings: knowledge.findings.clone(),
             knowledge,

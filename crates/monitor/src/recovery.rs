@@ -35,6 +35,9 @@ impl Recovery {
             Self::Lost { loss, or_fallbacks: true, .. } => format!(
                 "catching up, since {loss}; too many peers have lost their own data, so it waits for every fallback to say what it has, and its log names them; see \"A lost disk\" in the manual"
             ),
+            Self::Lost { loss: loss @ Loss::Document, .. } => format!(
+                "catching up, since {loss}; see \"Lost and damaged files\" in the manual"
+            ),
             Self::Lost { loss, needed: 0, .. } => format!("catching up, since {loss}"),
             Self::Lost { loss, needed, peers, .. } => {
                 let names: Vec<_> = peers.iter().map(|peer| name(trust, peer)).collect();

@@ -27,7 +27,7 @@ use crate::{
     context::Context,
     effects::Effects,
     nonces::{Nonces, for_peer},
-    records::{self, CLOCK, StartError},
+    records::{self, BEGAN, CLOCK, StartError},
     steady_clock::{SteadyClock, offset},
 };
 
@@ -44,6 +44,8 @@ pub(crate) struct Clocks {
     /// The period of our newest document when we last went by the system clock.
     newest_before_jump: Option<Period>,
     started: Duration,
+    /// Since when the journal has had all that we said. Earlier runs of this boot count, though they never learnt the time.
+    journal_began: Duration,
     /// After a restart, the earliest offset that it has gone by since.
     restarted_on: Option<i128>,
     pings: VecDeque<(u64, Duration)>,
@@ -103,7 +105,12 @@ impl Clocks {
         if !records::read(stored, CLOCK)?.is_some_and(|record| steady.resume(record, drift)) {
             effects.store(CLOCK, &steady.record());
         }
+        let began = records::read::<Duration>(stored, BEGAN)?;
+        if began.is_none() {
+            effects.store(BEGAN, &now.monotonic);
+        }
         Ok(Self {
+            journal_began: began.map_or(now.monotonic, |it| it.min(now.monotonic)),
             steady,
             reported_jump: None,
             newest_before_jump: None,
@@ -150,6 +157,11 @@ impl Clocks {
             );
         }
         now
+    }
+
+    /// Another host may have spoken for our seat between two of our runs.
+    pub fn give_up_journal(&mut self) {
+        self.journal_began = self.started;
     }
 
     /// See [`Message::Pong`].
@@ -390,18 +402,28 @@ impl Clocks {
         (!is_divided && !was_ahead).then_some(time)
     }
 
+    /// The first round of which our journal has all that we have said.
+    pub fn first_journaled_round(&self, cx: &Context) -> Option<Period> {
+        self.first_round_after(cx, self.journal_began)
+    }
+
     /// The first round that no earlier run of ours can have voted in.
+    pub fn first_unused_round(&self, cx: &Context) -> Option<Period> {
+        self.first_round_after(cx, self.started)
+    }
+
+    /// The first round that can't have opened by this monotonic time.
     ///
     /// We go by the later of our clock and the median of our peers', so it is enough that one of
     /// the two is right. The answer is stored and never lowered, and one drawn from a slow reply or
     /// a wrong clock would make us sit out rounds for nothing. So it is `None` while it is in
     /// doubt.
-    pub fn first_unused_round(&self, cx: &Context) -> Option<Period> {
+    fn first_round_after(&self, cx: &Context, start: Duration) -> Option<Period> {
         let schedule = cx.network().schedule();
         let (skew, own, median) = (millis(schedule.skew()), own(cx), self.median(cx)?);
         let margin = skew + millis(cx.timing.grace);
         let past_margin = |time: i128| schedule.round_at(timestamp(time + margin)).next();
-        let after = |offset: i128| past_margin(offset + millis(self.started));
+        let after = |offset: i128| past_margin(offset + millis(start));
         let unused = after(own.max(median.most));
         // Two liars and one wrong clock are the median of five answers. So five peers must be near the
         // time that the answer rests on, as they must to open a round.

@@ -69,9 +69,12 @@ impl<CatchUp> Phase<CatchUp> {
         }
     }
 
-    /// Ends its catch-up if that has come to its end, and returns whether it did.
-    pub fn end_catch_up(&mut self, has_caught_up: impl FnOnce(&mut CatchUp) -> bool) -> bool {
-        (self.recovery_mut()).is_some_and(|it| it.catch_up.take_if(has_caught_up).is_some())
+    /// Ends its catch-up if that has come far enough, and then returns it.
+    pub fn end_catch_up(
+        &mut self,
+        has_caught_up: impl FnOnce(&mut CatchUp) -> bool,
+    ) -> Option<CatchUp> {
+        self.recovery_mut()?.catch_up.take_if(has_caught_up)
     }
 
     /// The only way to become ready, which is open once a catch-up has ended. Returns whether it did.

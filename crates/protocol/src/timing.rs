@@ -51,6 +51,6 @@ impl Timing {
 pub struct Now {
     /// The system clock, which may be wrong and may step.
     pub wall: Timestamp,
-    /// Time since any fixed instant. Never goes back.
+    /// Time since any fixed instant, which stays the same for as long as the journal lasts. Never goes back.
     pub monotonic: Duration,
 }

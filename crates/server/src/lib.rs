@@ -29,7 +29,7 @@ pub use checkup::{Checkup, Finding};
 pub use courier::Courier;
 pub use families::Families;
 pub use follow::Follower;
-pub use follow::damaged::{refetch, refetch_damaged};
+pub use follow::damaged::refetch_damaged;
 pub use follow::fallbacks::{FallbackNews, ask_fallbacks};
 pub use follow::history::fill_history;
 pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, glances, search_step};

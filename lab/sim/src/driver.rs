@@ -30,7 +30,7 @@ impl Simulation<'_> {
             (self.facts.hosts[host].process.as_ref()).is_some_and(|it| it.next_pace <= now);
         let pace = (is_due && self.facts.is_honest(host)).then(|| self.pace(host));
         let machine = &mut self.facts.hosts[host];
-        let clocks = machine.clocks(now);
+        let (clocks, booted) = (machine.clocks(now), machine.booted);
         let Some(process) = machine
             .process
             .as_mut()
@@ -65,7 +65,7 @@ impl Simulation<'_> {
         }
         let outs = process.spend(&mut turn, now..now + time, self.facts.plan.slower_sync);
         let started = process.started;
-        let wanted = started.saturating_add(process.node().wakeup());
+        let wanted = booted.saturating_add(process.node().wakeup());
         process.restless_ticks = if wanted <= now {
             process.restless_ticks + u32::from(turn.sources.is_empty())
         } else {

@@ -73,7 +73,7 @@ impl Simulation<'_> {
             }
             false => Role::Honest(authority),
         };
-        let mut process = Process::new(role, now, &bill);
+        let mut process = Process::new(role, (self.facts.hosts[host].booted, now), &bill);
         for input in installed {
             process.push(Source::Local, input);
         }

@@ -30,6 +30,8 @@ const MAX_UPLOADS_A_TURN: usize = 256;
 pub(crate) struct Process {
     pub role: Role,
     pub started: Duration,
+    /// When its monotonic clock read zero.
+    booted: Duration,
     /// The tick that is scheduled. Any other that comes up is stale.
     pub wakeup: Option<Duration>,
     /// Ticks in a row after which it wanted another at once.
@@ -84,10 +86,11 @@ pub(crate) struct Turn {
 }
 
 impl Process {
-    pub fn new(role: Role, started: Duration, start: &Bill) -> Self {
+    pub fn new(role: Role, (booted, started): (Duration, Duration), start: &Bill) -> Self {
         Self {
             role,
             started,
+            booted,
             wakeup: None,
             restless_ticks: 0,
             peers: Hosts::default(),
@@ -140,7 +143,7 @@ impl Process {
             uploads += usize::from(source == Source::Uploads);
         }
         if let Some(pace) = pace {
-            self.next_pace = self.started + clocks.monotonic + Pace::INTERVAL;
+            self.next_pace = self.booted + clocks.monotonic + Pace::INTERVAL;
             let bill = self.handle(&Input::Pace(pace), clocks, &mut turn.actions);
             turn.bill.add(&bill);
         }

@@ -81,17 +81,15 @@ fn a_wrong_clock_and_two_liars_do_not_set_the_time_that_one_with_five_peers_tell
     run(Family::Clocks, [773_006]);
 }
 
-/// A known issue: it has rebooted on a clock that is a day ahead, and so can't note when that was. A restart just before
-/// a cut then counts as the reboot, and it sits that round out.
+/// It has rebooted on a clock that is a day ahead, and so can't tell which round is its first. It restarts just before a cut.
 #[test]
-#[should_panic(expected = "don't serve period 6")]
 #[ignore = "long"]
 fn one_of_six_that_restarts_at_a_cut_after_a_reboot_on_a_wrong_clock_costs_no_period() {
     run(Family::Clocks, [200]);
 }
 
-/// A known issue: all nine have lost their disks, and five restart just after a cut, before they have caught up. They then
-/// don't go by their journals, and sit that round out.
+/// A known issue: seven have lost their disks, and four restart just after a cut, before a peer that remembers has their
+/// numbers. Another host could have run unnoticed, so they don't go by their journals, and sit that round out.
 #[test]
 #[should_panic(expected = "don't serve period 3")]
 #[ignore = "long"]
@@ -113,11 +111,18 @@ fn an_origin_leaves_thin_links_to_the_round_by_its_own_clock() {
     assert_every_period_on_time(&plan.run(false).unwrap().counts);
 }
 
-/// A known issue: uploads of a new network's first seconds fill five links of 100 kbit/s, and two views fail.
+/// Uploads of a new network's first seconds fill five links of 100 kbit/s.
 #[test]
-#[should_panic(expected = "don't serve period 1")]
+#[ignore = "long"]
 fn uploads_just_before_the_first_cut_on_thin_links_delay_no_period() {
     run(Family::ThinLinks, [9334, 9561, 9571]);
+}
+
+/// A burst comes just at a cut, in a later period.
+#[test]
+#[ignore = "long"]
+fn a_round_that_thin_links_slow_down_keeps_its_good_leader() {
+    run(Family::ThinLinks, [9385, 9421, 9485, 9560, 9579, 9611]);
 }
 
 #[test]

@@ -33,7 +33,6 @@ impl Orders {
         if Order::GoOn.take(&self.keys) {
             warn!("its operator has told it to go on without any peers that it waits for");
             (self.state.inbox).push(Source::Local, vec![Input::GoOnWithoutPeers], None);
-            self.state.told_to_go_on.cancel();
         }
         let order = self.poll_merge_order();
         self.state.record().note("merge order", order);

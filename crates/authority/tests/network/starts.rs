@@ -178,22 +178,26 @@ async fn a_deleted_archive_is_no_loss_among_the_last_six() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "long"]
-async fn one_that_waits_for_its_document_starts_as_lost_when_it_is_told_to_go_on() {
+async fn one_that_lacks_its_document_says_so_until_its_peers_return() {
     let mut network = with_history(0..6).await;
     for seat in 0..6 {
         network.stop_seat(seat).await;
     }
     fs::remove_dir_all(network.node(0).data_dir().join("documents")).unwrap();
     network.start_seat(0);
-    let is_waiting = async || {
-        let alerts = status(&network, 0).await.alerts;
+    let is_waiting = async |network: &Network| {
+        let alerts = status(network, 0).await.alerts;
         (alerts.iter()).any(|it| it.text.contains("its newest document"))
     };
-    until("its alert", async || is_waiting().await.then_some(())).await;
-    let _order = lanternway_files::order::Order::GoOn
-        .give(&network.node(0).keys_dir())
-        .unwrap();
-    until("its start", async || (!is_waiting().await).then_some(())).await;
+    until("its alert", async || {
+        is_waiting(&network).await.then_some(())
+    })
+    .await;
+    (1..6).for_each(|seat| network.start_seat(seat));
+    until("its start", async || {
+        (!is_waiting(&network).await).then_some(())
+    })
+    .await;
 }
 
 /// Its six peers are enough for it only after 10 s, and one of them stops before.

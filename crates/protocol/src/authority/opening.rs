@@ -20,7 +20,7 @@ impl Authority {
         // round could make us a third liar, and break promise 1. So we sit out every round that the
         // clocks or the disk say we may have entered.
         if self.first_round.is_none()
-            && let Some(unused) = self.clocks.first_unused_round(&self.cx)
+            && let Some(unused) = self.clocks.first_journaled_round(&self.cx)
         {
             let first_round = unused.max(self.entered.next());
             // Our stamps will promise that we cast no vote before the first round. That must hold

@@ -39,6 +39,9 @@ impl Authority {
     }
 
     pub(super) fn recover(&mut self) {
+        if self.memory.regain_document(&self.cx) {
+            self.begin_catch_up(self.phase.journal());
+        }
         // A new member catches up only once it is seated. Until then the old committee goes on
         // stamping uploads, and it would miss those.
         let Some((seated, leaver)) = self.cx.seated() else {
@@ -77,9 +80,10 @@ impl Authority {
                 may_lack_document,
             )
         };
-        if self.phase.end_catch_up(has_caught_up) {
+        if let Some(ended) = self.phase.end_catch_up(has_caught_up) {
             effects.emit(Event::CaughtUp);
             self.uploads.handle_caught_up(cx, effects);
+            self.going_on = ended.go_on();
         }
         // A founder is lost if a document that it doubts is true.
         let is_founder = self.memory.recall() == Recall::Blank;
@@ -92,6 +96,22 @@ impl Authority {
             self.spread_tenure();
             self.answer_pings_again();
             self.spread_clearance(&self.cx.peers());
+        }
+        if self.phase.ready().is_ok() {
+            self.go_on_asking();
+        }
+    }
+
+    /// Ends the doubt of a reboot, once six peers have answered.
+    fn go_on_asking(&mut self) {
+        let (cx, effects, fetcher) = (&self.cx, &mut self.effects, &mut self.fetcher);
+        let knowledge = (self.uploads.held(), &self.witness);
+        // A round must have the links to itself.
+        self.going_on.take_if(|it| {
+            !cx.is_round_running() && it.tick(cx, effects, knowledge, fetcher, (None, false), false)
+        });
+        if self.going_on.is_none() {
+            self.memory.end_doubt(cx, effects);
         }
     }
 
@@ -128,8 +148,8 @@ impl Authority {
 
     /// Takes what the answers to its catch-up say of each seat, its own among them.
     fn hear_witnesses(&mut self) {
-        while let Some((from, past)) =
-            (self.phase.catch_up_mut()).and_then(|it| it.next_past(&self.cx))
+        while let Some((from, past)) = (self.phase.catch_up_mut().or(self.going_on.as_mut()))
+            .and_then(|it| it.next_past(&self.cx))
         {
             self.handle_voided(from, &past.voided);
             for tenure in past.tenures {
@@ -222,7 +242,7 @@ impl Authority {
 
     fn sign_tenure(&mut self) {
         self.tenure = (self.memory.number()).map(|number| Tenure::sign(&self.cx, number));
-        if let Some(catch_up) = self.phase.catch_up_mut() {
+        if let Some(catch_up) = self.phase.catch_up_mut().or(self.going_on.as_mut()) {
             catch_up.register(self.tenure);
         }
     }
@@ -247,6 +267,7 @@ impl Authority {
         let draw = self.nonces.next();
         (self.memory).take_seat(&self.cx, &mut self.effects, rival, draw);
         self.first_round = None;
+        self.clocks.give_up_journal();
         self.begin_recovery(loss, Journal::GivenUp);
     }
 
@@ -266,6 +287,7 @@ impl Authority {
         if self.phase.catch_up().is_some_and(CatchUp::has_given_up) {
             catch_up.give_up_peers();
         }
+        self.going_on = None;
         self.phase = Phase::recovering(self.memory.recall(), catch_up, journal);
     }
 
@@ -325,7 +347,7 @@ impl Authority {
         tenures.extend(self.tenure.filter(|_| self.phase.ready().is_ok()));
         let past = Past {
             recall: self.memory.recall(),
-            has_own_stamps: self.memory.has_own_stamps(),
+            has_own_stamps: self.memory.lacks_only_other_holders(),
             number: self.memory.number(),
             tenures,
             vote: self.witness.vote_of(&from),
@@ -358,13 +380,14 @@ impl Authority {
             count <= Committee::MAX_MEMBERS + 1 + usize::from(has_own) + usize::from(has_undone),
             Offence::TooManyTenures(count),
         )?;
-        let Some(catch_up) = self.phase.catch_up_mut() else {
-            // The question may have been that of another host, whose answers peers still send here.
-            let own = past
-                .tenures
-                .into_iter()
-                .find(|it| it.identity == self.cx.identity);
-            return own.map_or(Ok(()), |tenure| self.handle_tenure(from, tenure));
+        // The question may have been that of another host, whose answers peers still send here.
+        if self.phase.catch_up().is_none()
+            && let Some(own) = (past.tenures.iter()).find(|it| it.identity == self.cx.identity)
+        {
+            self.handle_tenure(from, *own)?;
+        }
+        let Some(catch_up) = self.phase.catch_up_mut().or(self.going_on.as_mut()) else {
+            return Ok(());
         };
         self.peers.entry(from).or_default().newest = newest;
         let newest = newest.map_or(Period(0), |id| id.period);

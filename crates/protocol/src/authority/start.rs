@@ -6,7 +6,7 @@ use lanternway_format::{Period, Trust};
 
 use super::{Authority, Reported, clearance::Clearance, seating::Seating};
 use crate::{
-    Start, Stored,
+    Loss, Start, Stored,
     bodies::Coded,
     catch_up::CatchUp,
     clock::Clocks,
@@ -64,7 +64,7 @@ impl Authority {
             effects.refuse(None, error);
         }
         let mut nonces = Nonces::new(seed);
-        let (memory, journal) = Memory::restore(&cx, &mut effects, &mut stored, nonces.next())?;
+        let (mut memory, journal) = Memory::restore(&cx, &mut effects, &mut stored, nonces.next())?;
         let round = Round::restore(&cx, &mut effects, &stored)?;
         let entered = records::read(&stored, ENTERED)?;
         let (is_restart, entered) = (entered.is_some(), entered.unwrap_or(Period(0)));
@@ -73,13 +73,21 @@ impl Authority {
         let last_vote = records::read::<SignedVote>(&stored, VOTE)?;
         let entered = last_vote.map_or(entered, |vote| entered.max(vote.signed.claim.period));
         let (undone, has_seat_back) = Undone::restore(&cx, &stored, &voided)?;
-        let uploads = Uploads::restore(&cx, &mut effects, &mut stored, undone)?;
+        let mut uploads = Uploads::restore(&cx, &mut effects, &mut stored, undone)?;
+        // Without the document it can't prove a certificate of a committee that a voiding has undone, and sets that aside.
+        if memory.lacks_document() && !uploads.held().has_all_stamped(&stored) {
+            memory.lose(&cx, &mut effects, Loss::OldData);
+        }
+        if memory.is_doubted() {
+            uploads.handle_doubt(&mut effects);
+        }
         let catch_up = CatchUp::of_seat(&cx, nonces.next(), &memory, uploads.undone());
         let mut authority = Self {
             clocks: Clocks::restore(&cx, &mut effects, &stored, is_restart)?,
             seating,
             revocations,
             phase: Phase::recovering(memory.recall(), catch_up, journal),
+            going_on: None,
             memory,
             tenure: None,
             registrars: BTreeMap::new(),
@@ -111,12 +119,6 @@ impl Authority {
         authority.follow_order_to_found();
         authority.report_first_round();
         Ok(authority)
-    }
-
-    /// The period of a document, if it is lost only because it was started without that. A driver that has carried out
-    /// none of its actions may fetch the document, and start anew.
-    pub fn lacked_document(&self) -> Option<Period> {
-        self.memory.lacked_document
     }
 
     /// The same authority, able to run these versions of the merge in place of this release's.

@@ -4,14 +4,14 @@ use lanternway_format::{Epoch, Period};
 
 use super::{Marker, Memory, Record, marker, void_journal};
 use crate::{
-    Loss, StoragePlace, Stored,
+    Event, Loss, StoragePlace, Stored,
     context::Context,
     effects::Effects,
     message::{Number, Recall, SignedVote},
     phase::Journal,
     records::{
-        self, COPIED, ENTERED, FIRST_ROUND, JOURNALED_MARKER, MARKER, MEMORY, REGISTERED,
-        StartError, VOTE,
+        self, BEGAN, COPIED, DOUBTED, ENTERED, FIRST_ROUND, JOURNALED_MARKER, MARKER, MEMORY,
+        REGISTERED, StartError, VOTE,
     },
 };
 
@@ -36,7 +36,7 @@ enum Verdict {
 }
 
 impl Memory {
-    /// Takes [`FIRST_ROUND`] out of a journal that another host may have outrun.
+    /// Takes [`BEGAN`] and [`FIRST_ROUND`] out of a journal that another host may have outrun.
     pub fn restore(
         cx: &Context,
         effects: &mut Effects,
@@ -49,20 +49,25 @@ impl Memory {
             marks.registered.take_if(|it| *it != record.number);
         }
         let mut verdict = marks.judge(cx, &record);
-        let mut lacked_document = None;
-        if cx.newest_period() < record.floor && !cx.network().is_void(record.floor) {
-            lacked_document = (verdict == Verdict::Kept).then_some(record.floor);
-            verdict = Verdict::Lost(Loss::OldData);
+        let mut lacks_document =
+            cx.newest_period() < record.floor && !cx.network().is_void(record.floor);
+        if lacks_document && verdict != Verdict::Kept {
+            (verdict, lacks_document) = (Verdict::Lost(Loss::OldData), false);
         }
         // The marker comes before the first promise, so that no power cut leaves a count without one.
         if marks.in_keys.is_none() && record.count == 0 {
             effects.store(MARKER, &marker(cx, 0));
         }
         let is_journal_whole = marks.is_journal_whole(&record, verdict);
-        if !is_journal_whole && stored.remove(&FIRST_ROUND.into_name()).is_some() {
+        let is_inherited = |stored: &Stored| {
+            [BEGAN, FIRST_ROUND].map(|it| stored.contains_key(&it.into_name())) != [false; 2]
+        };
+        if !is_journal_whole && is_inherited(stored) {
+            stored.remove(&BEGAN.into_name());
+            stored.remove(&FIRST_ROUND.into_name());
             void_journal(effects);
         }
-        let journal = if stored.contains_key(&FIRST_ROUND.into_name()) {
+        let journal = if is_inherited(stored) {
             Journal::Inherited
         } else if is_journal_whole || verdict == Verdict::Kept {
             Journal::Own
@@ -83,10 +88,16 @@ impl Memory {
             record.first_number = record.number;
         }
 
+        let mut is_doubted = stored.contains_key(&DOUBTED.into_name());
+        if verdict == Verdict::Kept && has_booted && record.count > 0 {
+            is_doubted = true;
+            effects.store(DOUBTED, &());
+        }
         let behind = record.behind_after_voiding(cx);
         let mut memory = Self {
             record,
-            lacked_document,
+            lacks_document,
+            is_doubted,
             is_late: false,
             is_pretending: false,
         };
@@ -95,6 +106,9 @@ impl Memory {
             (_, Some(recall)) => memory.fall_behind(effects, recall),
             (Verdict::Kept, None) if !has_booted => {}
             _ => effects.store(MEMORY, &memory.record),
+        }
+        if lacks_document {
+            effects.emit(Event::Lost(Loss::Document));
         }
         if has_booted {
             effects.store(JOURNALED_MARKER, &marker(cx, memory.record.count));

@@ -308,6 +308,11 @@ impl Holdings {
         self.proofs.contains_key(record)
     }
 
+    /// Whether it holds every stamped certificate that it was restored from.
+    pub fn has_all_stamped(&self, stored: &Stored) -> bool {
+        records::all_of(stored, STAMPED).all(|(record, _)| self.has_record(&record))
+    }
+
     pub(super) fn digests(&self) -> impl Iterator<Item = Digest> {
         self.uploads.keys().copied()
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use lanternway_format::{Fingerprint, Period, PublicKey, SignedDescriptor};
+use lanternway_format::{Digest, Fingerprint, Period, PublicKey, SignedDescriptor};
 
 use super::{Bundle, Ground, Proof, RECOVERED, Refill, Uploads, acceptor::Offer};
 use crate::{
@@ -137,7 +137,7 @@ impl Uploads {
         self.spreader.handle_brief(cx, from, brief)
     }
 
-    /// Holds those of a checked certificate's descriptors that our seat may have stamped before.
+    /// Holds those of a checked certificate's descriptors that our seat may have stamped before. Returns the new ones.
     pub fn hold_recovered(
         &mut self,
         cx: &Context,
@@ -145,7 +145,7 @@ impl Uploads {
         from: PublicKey,
         (certificate, certified): (&Certificate, &Certified),
         recovered: Vec<&SignedDescriptor>,
-    ) {
+    ) -> Vec<Digest> {
         let signatures = &mut self.ledger.signatures;
         signatures.keep_recovered(cx, effects, from, (certificate, certified), &recovered);
         for digest in recovered.iter().map(|it| it.digest()) {
@@ -156,7 +156,12 @@ impl Uploads {
             (recovered.iter().map(|it| it.digest())).filter(|it| signatures.get(it).is_none());
         (self.reserve.words).note_unsigned(cx, effects, certified, unsigned);
         let ground = Ground::Stamped(RECOVERED);
-        self.held.hold(cx, effects, certified, recovered, ground);
+        self.held.hold(cx, effects, certified, recovered, ground)
+    }
+
+    /// Has peers fetch before the cut what we have recovered since we are ready.
+    pub fn tell_recovered(&mut self, descriptors: &[Digest]) {
+        self.spreader.tell_stamped(&self.held, descriptors);
     }
 
     /// Counts a fetched certificate against the share of the peer that sent it.

@@ -242,6 +242,11 @@ impl Uploads {
         }
     }
 
+    /// A snapshot would lack listed uploads too, which no catch-up hands on.
+    pub fn handle_doubt(&mut self, effects: &mut Effects) {
+        self.refill.handle_loss(effects);
+    }
+
     pub fn handle_caught_up(&mut self, cx: &Context, effects: &mut Effects) {
         self.spreader.start_again(cx, effects, &self.held);
         self.repost_anew(cx);

@@ -1,4 +1,4 @@
-//! Gets the [reserve](super::reserve) back from peers, after a lost disk or a hand-over.
+//! Gets the [reserve](super::reserve) back from peers, after a lost disk, a hand-over, or a reboot that may hide a snapshot.
 //!
 //! A catch-up hands on only what no final list shows. But operators may void any list, and an upload would then be lost
 //! if all its stampers had lost their disks in turn. So one that was lost asks each peer for the uploads that it lacks.
@@ -52,7 +52,7 @@ impl Refill {
         Ok(Self(records::read(stored, REFILL)?.map(progress)))
     }
 
-    /// For as long as we are lost.
+    /// For as long as we are lost, and once after a reboot.
     pub fn handle_loss(&mut self, effects: &mut Effects) {
         let earlier = self.0.replace(Progress::default());
         if earlier.is_none_or(|it| !it.done.is_empty()) {

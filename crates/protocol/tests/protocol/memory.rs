@@ -40,6 +40,15 @@ pub fn restore(nine: &mut Nine, host: usize, backup: Backup, keeps_keys: bool) {
     nine.restart(host);
 }
 
+/// Puts back a snapshot, after which the host asks nobody again. So it is if its sixth peer has gone back to one too.
+pub fn restore_for_good(nine: &mut Nine, host: usize, backup: Backup) {
+    restore(nine, host, backup, false);
+    nine.wait(millis(1));
+    let doubt = (StoragePlace::Journal, "doubted".into());
+    nine.hosts[host].stored.remove(&doubt).unwrap();
+    nine.restart(host);
+}
+
 /// Seats 7 and 8 lie. Returns whether a document lacks the upload after the stamper is restored.
 fn restored_beside_liars(keeps_keys: bool, edit: fn(&mut Stored)) -> bool {
     let mut nine = nine();
@@ -251,12 +260,49 @@ fn an_empty_folder_without_a_marker_is_lost_and_stays_so_until_a_sixth_peer_retu
 }
 
 #[test]
-fn a_lost_archive_is_a_loss() {
+fn a_lost_archive_is_a_loss_only_until_a_document_comes() {
     let mut nine = nine();
+    nine.pass(1);
+    nine.lose(|_, to, it| to == 0 && matches!(it, Message::Body { .. }));
     nine.split(&[&ALL[..6]]);
     nine.hosts[0].documents.clear();
     nine.restart(0);
-    assert_waits_for_a_sixth_peer(&mut nine);
+    assert!(!publish(&mut nine, &ALL[..6]));
+    nine.restart(0);
+    assert!(!publish(&mut nine, &ALL[..6]));
+    nine.lose(|_, _, _| false);
+    assert!(publish(&mut nine, &ALL[..6]));
+}
+
+#[test]
+fn an_older_document_does_not_make_up_for_a_lost_archive() {
+    let mut nine = nine();
+    nine.split(&[&[0, 4, 5, 6, 7, 8]]);
+    nine.pass(2);
+    let old = nine.newest(1);
+    let [seven, eight] = [7, 8].map(|seat| nine.twin(seat, &old));
+    nine.hosts[0].documents.clear();
+    nine.restart(0);
+    assert!(!publish(&mut nine, &[0, seven, eight, 1, 2, 3]));
+    assert_eq!(nine.newest(0).id(), old.id());
+}
+
+#[test]
+fn two_of_seven_that_long_lack_their_documents_keep_their_stamps_and_go_on() {
+    let mut nine = nine();
+    nine.pass(1);
+    nine.split(&[&[0, 1, 5, 6, 7, 8]]);
+    nine.receipt(0, &retirement(&nine, 1)).unwrap();
+    nine.lose(|_, _, it| matches!(it, Message::Body { .. }));
+    nine.split(&[&ALL[..7]]);
+    for host in [0, 1] {
+        nine.hosts[host].documents.clear();
+        nine.restart(host);
+    }
+    nine.pass(2);
+    nine.lose(|_, _, _| false);
+    assert!(publish(&mut nine, &ALL[..7]));
+    assert!(shows_it(&nine.newest(2)));
 }
 
 /// Seats 0 to 5 stamp. Only three of them vote afterwards, and their disks have since been emptied.

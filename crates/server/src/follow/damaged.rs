@@ -1,4 +1,4 @@
-//! An authority fetches its newest document again at its start, if the file is damaged or gone.
+//! An authority fetches its newest document again at its start, if the file is damaged.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::FutureExt as _;
 use lanternway_fetch::Search;
 use lanternway_format::{Document, Network, Period};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{Answer, Follower, Patience};
 use crate::archive::log_failure;
@@ -17,34 +17,16 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Puts back the newest document, if its file was found damaged or unreadable and another server sends it soon.
 ///
-/// Without the document that it last voted on, an authority counts as having lost its disk. A period has one
+/// Without the document that it last voted on, an authority must wait for one as new. A period has one
 /// document, so with that it is as before. A later one is not stored, since the protocol must judge it.
 pub async fn refetch_damaged(network: Arc<Network>, archive: Archive) {
     let Some(period) = archive.damaged_newest() else {
         return;
     };
     let follower = Follower::new(network, archive, Gate::default(), None);
-    match timeout(PATIENCE, follower.fetch_again(period, |_| {})).await {
+    match timeout(PATIENCE, follower.fetch_again(period)).await {
         Ok(Some(document)) => follower.put_back(document).await,
         _ => tracing::warn!("no server has sent the document of period {period} again"),
-    }
-}
-
-/// Puts back the document of this period, and asks for as long as that takes.
-///
-/// It walks back from a server's newest document, and tells `reach` the period of each that it gets on the way.
-pub async fn refetch(
-    network: Arc<Network>,
-    archive: Archive,
-    period: Period,
-    reach: impl Fn(Period),
-) {
-    let follower = Follower::new(network, archive, Gate::default(), None);
-    loop {
-        match follower.fetch_again(period, &reach).await {
-            Some(document) => return follower.put_back(document).await,
-            None => sleep(follower.step()).await,
-        }
     }
 }
 
@@ -60,7 +42,7 @@ impl Follower {
         let _served_from_memory = self.archive.work(insert).await;
     }
 
-    async fn fetch_again(&self, period: Period, reach: impl Fn(Period)) -> Option<Document> {
+    async fn fetch_again(&self, period: Period) -> Option<Document> {
         let (held, link) = (self.learn_newest(), &self.link());
         let (held, order) = (held.as_ref(), self.sources().search(&mut self.rng()));
         // Keys that have expired could make another document for the period.
@@ -83,7 +65,6 @@ impl Follower {
         };
         // They may have completed the round in which it stopped.
         while document.period() > period {
-            reach(document.period());
             (_, document) = self.fetch_parent(&document, &order).await.ok()?;
         }
         (document.period() == period).then_some(document)

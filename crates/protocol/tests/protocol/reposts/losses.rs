@@ -25,7 +25,7 @@ fn forget<T>(nine: &mut Nine, meanwhile: impl FnOnce(&mut Nine) -> T) -> T {
     let done = meanwhile(nine);
     assert_eq!([7, 8].map(|seat| nine.twin(seat, &old)), [9, 10]);
     nine.split(&[OTHERS]);
-    restore(nine, 0, backup, false);
+    restore_for_good(nine, 0, backup);
     nine.excuse(Check::AFTER_A_THIRD_FAULT);
     done
 }

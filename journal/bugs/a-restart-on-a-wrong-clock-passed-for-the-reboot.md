@@ -1,0 +1,17 @@
+# A restart on a wrong clock passed for the reboot
+
+**Found by** the simulator, with seed 200 of `clocks`, and listed as a known issue of release 0.6.
+
+**How it showed.** An authority rebooted on a clock that was a day ahead, and restarted just before the next cut. Once its clock was right it sat that round out, and it was one of the last six.
+
+**Cause.** The journal noted its first round only once the clocks agreed on it. Until then each start took itself for the first since the boot.
+
+**Fix.** The first start journals its monotonic time, and later ones count from that. The note goes with the rest when another host may have outrun the journal.
+
+**Wrong guesses.** At first every rule counted from that time, and the tests of voided pledges failed, since those need this run's start. The seed then still failed, because the simulator began its monotonic clock anew with each process. It now runs from the boot, as the real one does.
+
+**Test.** `one_of_six_that_restarts_at_a_cut_after_a_reboot_on_a_wrong_clock_costs_no_period` was expected to fail, and passes.
+
+**Cost.** One record in the journal.
+
+**What remains.** A lost authority that restarts before it has caught up still gives up its journal. In seed 47 of `restarts`, only lost peers had heard its number. By reading, those aren't enough: the lost host may give way to an older host of its seat, which then tells our own older host that nobody has run since. So `lost_authorities_that_restart_after_a_cut_take_part_in_its_round` is still expected to fail.
