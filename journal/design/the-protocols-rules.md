@@ -84,6 +84,7 @@ No speed is assumed for uploads. Each connection's acknowledgements show how muc
 |---|---|
 | The uploads' lane to each peer | A message starts only while less than a window is unacknowledged, counting the round's messages. One that has waited 3 s without being repeated is dropped |
 | The lane of answers, for 20 s after any lane to that peer was full at a window under 20 kB | The same, but only certificates are dropped |
+| The round's lane, on a thin link | Names of uploads keep to the window and let all else pass. Once 3 s old, they wait for the round's end, for at most 15 s |
 | Every lane | A message that had to queue isn't repeated for 3 s, except as a short sign of life |
 | The origin | It has at most one window under way, that of its fifth best peer. The rest waits in its queue, and isn't passed on if its sender has hung up, or if it has less time left than a batch now takes and a third more |
 | The origin, beside slower peers | It also waits for its third slowest live peer, since a round may need that one and the two slowest may be lying. If that link is *thin*, which means full twice at a window under 20 kB, its queue must empty first. Those peers can't hold it below 1.5 kB each 3 s, or each 8 s on full links |
@@ -91,7 +92,7 @@ No speed is assumed for uploads. Each connection's acknowledgements show how muc
 | A thin link | It is dialled again only after 7 s more of silence. A link counts as live for 20 s after it was full at such a window, since it may be losing packets |
 | The origin, on full links or while batches take over 1.5 s | A copy of what another origin is passing on waits for that origin, once and for at most 10 s |
 | Around a round, on full links | No batch starts from up to 10 s before the cut until the document or the deadline |
-| Timers, on full links | Repeats and fetches of uploads wait longer, though no fetch is put off past the cut. Once messages have queued for three graces in a round, or every quorum has a thin link, each leader that has voted gets one view's time more |
+| Timers, on full links | Repeats and fetches of uploads wait longer, though no fetch is put off past the cut. Once messages have queued for three graces in a round, or every quorum has a thin link, each leader that has voted gets one view's time more, and in the second case another from those who have prepared. During such a round only what votes name is fetched, and no batch is repeated |
 
 ## The round
 

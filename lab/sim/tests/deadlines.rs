@@ -234,12 +234,24 @@ fn one_or_two_on_thin_links_that_have_fallen_behind_cost_no_deadline() {
     }
 }
 
-/// A known issue: the names of these uploads alone fill that link until the deadline.
+/// The change alone is more than those lines carry by the deadline, so their own authorities can't serve it then.
+#[track_caller]
+fn assert_only_they_are_late(plan: &Plan, thin: &str) {
+    let failure = plan.run(false).unwrap_err().to_string();
+    let expected = format!("of {{3, 4, 5, 6, 7, 8}}, {thin} don't serve period 3");
+    assert!(failure.contains(&expected), "{failure}");
+}
+
 #[test]
-#[should_panic(expected = "don't serve period 3")]
 #[ignore = "long"]
-fn one_on_a_thin_link_costs_no_deadline_after_nearly_every_relay_has_uploaded() {
-    play(&burst_beside(&[8], 250, 1000));
+fn one_on_a_thin_link_delays_only_itself_after_nearly_every_relay_has_uploaded() {
+    assert_only_they_are_late(&burst_beside(&[8], 250, 1000), "{8}");
+}
+
+#[test]
+#[ignore = "long"]
+fn so_do_two() {
+    assert_only_they_are_late(&burst_beside(&[7, 8], 250, 1000), "{7, 8}");
 }
 
 /// Every processor is so many times slower, and every sync takes 1.5 s.

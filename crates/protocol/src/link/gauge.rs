@@ -76,7 +76,7 @@ impl Gauge {
                 break;
             }
         }
-        if self.window_bytes >= THIN_WINDOW_BYTES {
+        if !self.is_narrow() {
             self.thin_until = Duration::ZERO;
         } else if took > allowed {
             if !self.is_thin(at) {
@@ -85,6 +85,11 @@ impl Gauge {
             self.has_queued_again |= at >= self.thin_since + took;
             self.thin_until = at + ROUND_TRIP_SPAN;
         }
+    }
+
+    /// Whether it has lately carried less than a thin link may, be it only for want of anything to send.
+    pub fn is_narrow(&self) -> bool {
+        self.window_bytes < THIN_WINDOW_BYTES
     }
 
     pub fn is_thin(&self, now: Duration) -> bool {

@@ -59,12 +59,15 @@ impl Pace {
         let room_bytes = uploads.room_bytes(round.backlog_bytes());
         let is_thin = round.stays_thin(now) || uploads.stays_thin(now);
         let wait = uploads.wait(now).max(round.wait(now));
+        // One that is merely idle has shown nothing against it.
+        let is_dead = !(round.is_alive(now) || uploads.is_alive(now))
+            && (round.is_overdue(now) || uploads.is_overdue(now));
         let slowest = Slowest {
-            room_bytes: match round.is_alive(now) || uploads.is_alive(now) {
-                false => usize::MAX,
+            room_bytes: match is_dead {
+                true => usize::MAX,
                 // Its connections' least windows are together more than it carries, so its queue must empty first.
-                true if is_thin && !wait.is_zero() => 0,
-                true => room_bytes,
+                false if is_thin && !wait.is_zero() => 0,
+                false => room_bytes,
             },
             is_thin,
         };
@@ -80,6 +83,32 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Lane;
+
+    /// Its answer to a ping came 4 s ago, and since then a message has waited so long for a connection.
+    fn quiet_link(waited_ms: Option<u64>) -> Pace {
+        let (mut round, at) = (Outbox::new(Lane::Round), Duration::from_millis);
+        round.push("ping".into(), at(0));
+        round.start_next(at(0), 0).unwrap();
+        round.acknowledge(u64::MAX, at(280), Duration::ZERO);
+        if let Some(waited_ms) = waited_ms {
+            round.push("vote".into(), at(4280 - waited_ms));
+        }
+        Pace::of_link(&round, &Outbox::new(Lane::Uploads), at(4280))
+    }
+
+    #[test]
+    fn a_quorum_needs_a_thin_link_only_once_the_others_have_left_something_unanswered() {
+        let thin = Pace {
+            is_thin: true,
+            ..quiet_link(None)
+        };
+        for (waited_ms, is_needed) in [(None, false), (Some(600), false), (Some(800), true)] {
+            let mut links = vec![quiet_link(waited_ms); 7];
+            links.push(thin);
+            assert_eq!(Pace::of(links, 5, 2, Duration::ZERO).is_thin, is_needed);
+        }
+    }
 
     #[test]
     fn the_pace_is_the_fifth_best_links_and_a_wait_counts_only_once_something_has_arrived() {

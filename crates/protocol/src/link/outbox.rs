@@ -1,6 +1,6 @@
 //! The messages for one peer and lane, kept until the peer acknowledges their last byte.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::binary;
@@ -24,6 +24,12 @@ const REPEAT_WINDOW: usize = 32;
 /// On an idle lane a repeat this short always goes, since peers count only on a leader that they hear each second.
 const SIGN_OF_LIFE_BYTES: usize = 400;
 
+/// A round repeats its claims each second, so it is over after this long without any.
+const ROUND_SILENCE: Duration = Duration::from_secs(2);
+
+/// A round that takes longer may need the peer to hold its votes after all, and so to have their names.
+const LONGEST_ROUND: Duration = Duration::from_secs(15);
+
 /// One lane's queue, and what it has shown of its path.
 #[derive(Default)]
 pub struct Outbox {
@@ -41,6 +47,8 @@ pub struct Outbox {
     started_bytes: u64,
     acknowledged_bytes: u64,
     gauge: Gauge,
+    /// When the last round began, and until when it is taken to be running.
+    round: Range<Duration>,
 }
 
 struct Queued {
@@ -88,9 +96,24 @@ impl Outbox {
         self.gauge.is_alive(now)
     }
 
+    /// Whether a message has gone unacknowledged for longer than a round trip explains, be it started or not.
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        let firsts = [
+            self.in_flight.front().map(|it| &it.message),
+            self.waiting.front(),
+        ];
+        let is_late =
+            |it: &Queued| !(self.gauge.wait(now, now.saturating_sub(it.queued_at))).is_zero();
+        firsts.into_iter().flatten().any(is_late)
+    }
+
     /// Queues a message, unless the same bytes are still on their way, or have just crossed a full link. The
     /// protocol's repeats would otherwise crowd out its news. Returns whether it was queued.
     pub fn push(&mut self, bytes: Bytes, now: Duration) -> bool {
+        if is_of_a_round(&bytes) {
+            let began = Some(self.round.start).filter(|_| self.round.contains(&now));
+            self.round = began.unwrap_or(now)..now + ROUND_SILENCE;
+        }
         self.delivered.retain(|(_, until)| now < *until);
         if self.backlog_bytes() + bytes.len() > SIGN_OF_LIFE_BYTES
             && self.delivered.iter().any(|(same, _)| *same == bytes)
@@ -104,7 +127,7 @@ impl Outbox {
             return false;
         }
         while self.waiting_bytes + self.waiting.len() * MESSAGE_OVERHEAD_BYTES > MAX_WAITING_BYTES {
-            self.pop_waiting();
+            self.take_waiting(0);
         }
         self.waiting_bytes += bytes.len();
         self.waiting.push_back(Queued {
@@ -125,7 +148,7 @@ impl Outbox {
             return None;
         }
         let (bytes, message) = loop {
-            let queued = self.pop_waiting()?;
+            let queued = self.take_waiting(self.next_place(now)?)?;
             let is_certificate = binary::peek(&queued.bytes) == Some(MessageKind::Certificate);
             let may_drop = self.is_paced || self.is_on_thin_link && is_certificate;
             if !(may_drop && queued.is_stale(now))
@@ -221,11 +244,35 @@ impl Outbox {
         (self.started_bytes - self.acknowledged_bytes) as usize
     }
 
-    fn pop_waiting(&mut self) -> Option<Queued> {
-        let queued = self.waiting.pop_front()?;
+    /// Which waiting message goes next.
+    ///
+    /// A burst's names alone can fill a thin link for a whole round. Its peer needs none of them to prepare on vouches
+    /// and to sign, so they keep to the window and let all else pass. Once it is far behind, they wait for the round's end.
+    fn next_place(&self, now: Duration) -> Option<usize> {
+        if !(self.is_thin(now) || self.gauge.is_narrow() && self.is_overdue(now)) {
+            return Some(0);
+        }
+        let is_names = |it: &Queued| binary::peek(&it.bytes) == Some(MessageKind::Told);
+        let is_in_round = now < self.round.end.min(self.round.start + LONGEST_ROUND);
+        let may_name = self.in_flight_bytes() < self.gauge.window_bytes()
+            && !(is_in_round && self.waiting.front()?.is_stale(now));
+        (self.waiting.iter().position(|it| !is_names(it))).or(may_name.then_some(0))
+    }
+
+    fn take_waiting(&mut self, place: usize) -> Option<Queued> {
+        let queued = self.waiting.remove(place)?;
         self.waiting_bytes -= queued.bytes.len();
         Some(queued)
     }
+}
+
+/// Whether it is a claim, or brings a vote or a document.
+fn is_of_a_round(message: &[u8]) -> bool {
+    use MessageKind::*;
+    matches!(
+        binary::peek(message),
+        Some(Claim | Vote | VoteInBrief | Body | Part)
+    )
 }
 
 impl Queued {

@@ -95,6 +95,8 @@ pub(crate) struct Round {
     view_ends: Option<Duration>,
     /// Whether its messages to a quorum have queued for longer than the bound on a round allows.
     has_thin_links: bool,
+    /// Whether every quorum has had a thin link, and not just a congested one.
+    needs_thin_link: bool,
     /// When we first asked to leave the view that we are in, or when the round was decided.
     leaving_since: Option<Duration>,
     /// The view that we have asked for and that doesn't begin, and when we give it up.
@@ -155,6 +157,7 @@ impl Round {
             view_since: None,
             view_ends: None,
             has_thin_links: false,
+            needs_thin_link: false,
             leaving_since: None,
             stalled: None,
             signatures_since: None,
@@ -230,10 +233,11 @@ impl Round {
         self.progress.decided.is_some()
     }
 
-    /// Whether we have yet to fetch the decided document.
-    pub fn lacks_decided(&self, cx: &Context) -> bool {
+    /// Whether it needs our link to itself: that is thin, or we have yet to fetch the decided document.
+    pub fn needs_whole_link(&self, cx: &Context) -> bool {
         let lacks = |it: &Quorum| !self.bodies.contains_key(&it.claim.subject);
-        !self.is_published(cx) && self.progress.decided.as_ref().is_some_and(lacks)
+        !self.is_published(cx)
+            && (self.has_thin_links || self.progress.decided.as_ref().is_some_and(lacks))
     }
 
     /// The seats whose votes we have heard of.

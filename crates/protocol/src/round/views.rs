@@ -73,10 +73,13 @@ impl Round {
             });
         }
         // On links too thin for the bound on a round, a proposal alone takes most of a view, and leaving it costs more.
+        self.needs_thin_link |= cx.needs_thin_link;
         self.has_thin_links |=
             cx.needs_thin_link || cx.link_wait > cx.timing.grace * THIN_LINK_GRACES;
         let has_voted = self.claims.has_heard_voter(self.leader(cx, view));
-        let more = cx.timing.view * u32::from(self.has_thin_links && has_voted);
+        // The prepares and commits of a good proposal must cross those links too. No liar can make a quorum need one.
+        let views = 1 + u32::from(self.needs_thin_link && self.has_prepared());
+        let more = cx.timing.view * views * u32::from(self.has_thin_links && has_voted);
         let mut end = (self.view_since).map(|since| since + timeout(&cx.timing, view));
         let prolonged = end.map(|end| end + more);
         // Two of our six votes may be the liars', and they may have slowed the honest ones on their way to

@@ -307,7 +307,7 @@ fn three_thin_links_are_kept_level() {
     assert_eq!([0, 3].map(room_beside_thin_links), [100_000, 0]);
 }
 
-/// A known issue: they may be liars, yet a round needs one of them once two others have failed.
+/// A limit: they may be liars, so uploads don't wait for them, and they may serve a list late.
 #[test]
 #[should_panic(expected = "they fall behind")]
 fn two_thin_links_are_kept_level() {
@@ -332,6 +332,23 @@ fn a_round_gives_a_thin_link_more_time_only_if_no_quorum_can_do_without_it() {
         rig.wait(2 * VIEW);
         (rig.give(Input::Pace(Pace::of(links, 5, 2, CALM)))).unwrap();
         rig.hear_votes(1..=8);
+        rig.assert_after(views * VIEW, |rig| rig.has_asked_for_view(1));
+    }
+}
+
+#[test]
+fn it_gives_a_leader_whose_proposal_it_has_prepared_one_view_more_only_beside_a_thin_link() {
+    for (is_thin, views) in [(false, 2), (true, 3)] {
+        let mut rig = Rig::voting();
+        rig.wait(2 * VIEW);
+        let pace = Pace {
+            room_bytes: 0,
+            slowest: Slowest::UNHINDERED,
+            wait: 4 * GRACE,
+            is_thin,
+        };
+        rig.give(Input::Pace(pace)).unwrap();
+        rig.hear_good_proposal();
         rig.assert_after(views * VIEW, |rig| rig.has_asked_for_view(1));
     }
 }

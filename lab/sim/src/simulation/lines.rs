@@ -9,9 +9,11 @@ use std::{
 };
 
 use bytes::Bytes;
+use lanternway_format::binary;
 use lanternway_protocol::{
     Input, Lane, Pace, Timing,
     link::{ACKNOWLEDGEMENT_BYTES, ACKNOWLEDGEMENT_INTERVAL, FRAME_HEADER_BYTES, Outbox},
+    message::MessageKind,
 };
 
 use super::{Happening, Simulation};
@@ -79,16 +81,25 @@ impl Connection {
             None => None,
         };
         let is_chosen = |it: &Parcel| chosen.as_ref().is_none_or(|bytes| *bytes == it.bytes);
-        let parcel = std::iter::from_fn(|| self.pop()).find(is_chosen)?;
+        // The outbox has dropped what it passes over, except names, which it lets others pass.
+        let is_names = |it: &Parcel| binary::peek(&it.bytes) == Some(MessageKind::Told);
+        let mut passed = Vec::new();
+        let parcel = loop {
+            match self.waiting.pop_front()? {
+                parcel if is_chosen(&parcel) => break parcel,
+                parcel if is_names(&parcel) => passed.push(parcel),
+                dropped => self.waiting_bytes -= dropped.length(),
+            }
+        };
+        self.waiting_bytes -= parcel.length();
+        (passed.into_iter().rev()).for_each(|it| self.waiting.push_front(it));
         self.framed_bytes += (FRAME_HEADER_BYTES + parcel.bytes.len()) as u64;
         let length = parcel.length();
         Some((parcel, length))
     }
 
-    fn pop(&mut self) -> Option<Parcel> {
-        let parcel = self.waiting.pop_front()?;
-        self.waiting_bytes -= parcel.length();
-        Some(parcel)
+    fn drop_oldest(&mut self) {
+        self.waiting_bytes -= self.waiting.pop_front().map_or(0, |it| it.length());
     }
 
     /// All that has been sent could be acknowledged at this time. Returns when it will be, if that is news.
@@ -150,7 +161,7 @@ impl Simulation<'_> {
             }
         }
         while connection.waiting_bytes > MAX_LIARS_WAITING_BYTES {
-            connection.pop();
+            connection.drop_oldest();
         }
         connection.waiting_bytes += parcel.length();
         connection.waiting.push_back(parcel);

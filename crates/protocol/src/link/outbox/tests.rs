@@ -184,7 +184,9 @@ fn a_link_stays_thin_only_if_it_queues_again_and_then_on_the_next_connection_too
             now += Duration::from_millis(took_ms);
             outbox.acknowledge(outbox.started_bytes, now, MAX_AGE);
         }
-        let slowest = |at| crate::Pace::of_link(&Outbox::default(), &outbox, at).slowest;
+        let mut round = Outbox::default();
+        round.push("unanswered".into(), now);
+        let slowest = |at| crate::Pace::of_link(&round, &outbox, at).slowest;
         assert_eq!(slowest(now).room_bytes == 0, stays_thin);
         // Its silence passes for lost packets until 20 s after it was last full.
         let end = now + Duration::from_millis(20_000 - if stays_thin { 0 } else { last_ms });
@@ -196,4 +198,51 @@ fn a_link_stays_thin_only_if_it_queues_again_and_then_on_the_next_connection_too
         outbox.restart(now, PeerVersion::default());
         assert_eq!(outbox.stays_thin(now), stays_thin);
     }
+}
+
+/// One whose peer has read 1,000 bytes of names in a second, and for which so many more wait since the start.
+fn behind_with_names(count: u32) -> Outbox {
+    let names = |first| {
+        let (parent, stamped) = (Default::default(), vec![Default::default(); 31]);
+        let told = crate::message::Told {
+            parent,
+            first,
+            stamped,
+        };
+        crate::Message::Told(told).encode()
+    };
+    let mut outbox = Outbox::default();
+    outbox.push(names(0), START);
+    drain(&mut outbox);
+    (1..=count).for_each(|first| assert!(outbox.push(names(first), START)));
+    outbox.acknowledge(u64::MAX, START + Duration::from_secs(1), MAX_AGE);
+    outbox
+}
+
+#[test]
+fn on_a_thin_link_names_let_a_round_pass_and_wait_for_its_end_once_they_are_stale() {
+    let part = crate::Message::Part("part".into()).encode();
+    for (seconds, names) in [(2, 2), (4, 0)] {
+        let (mut outbox, now) = (behind_with_names(50), START + Duration::from_secs(seconds));
+        outbox.push(part.clone(), now);
+        assert_eq!(outbox.start_next(now, 0), Some(part.clone()));
+        let started = std::iter::from_fn(|| outbox.start_next(now, 0));
+        assert_eq!(started.count(), names);
+        let later = now + ROUND_SILENCE;
+        outbox.acknowledge(u64::MAX, later, MAX_AGE);
+        assert!(outbox.start_next(later, 0).is_some());
+    }
+}
+
+#[test]
+fn a_round_that_never_ends_holds_names_back_only_for_a_while() {
+    let mut outbox = behind_with_names(50);
+    let is_named = |second: &u64| {
+        let now = START + Duration::from_secs(4 + second);
+        let part = crate::Message::Part(second.to_string().into()).encode();
+        outbox.push(part.clone(), now);
+        assert_eq!(outbox.start_next(now, 0), Some(part));
+        outbox.start_next(now, 0).is_some()
+    };
+    assert_eq!((0..60).find(is_named), Some(LONGEST_ROUND.as_secs()));
 }
