@@ -21,4 +21,4 @@ Three more things had to change, each with a test that fails without it:
 **With fewer than three votes** no rule can help, since two may be lies, and operators must name ids. The plan was a pattern with a past period, which each authority would resolve. But an authority keeps 168 lists, so that pattern would have stopped
 naming its relays after a week, a lost disk or a hand-over, unless it had a store of its own. `show --named-by` prints the ids instead, from a list of any age.
 
-**What remains.** If three operators keep a pattern that named a relay, and two more add it for the next tenant, the relay is sanctioned too. `pardoned` ends that.
+**What remains.** If three operators keep a pattern that named a relay, and two more add it for the next tenant, the relay is sanctioned too. `pardoned` ends that. It was later [limited to a week](the-next-tenants-sanction-reached-back.md).

@@ -14,7 +14,7 @@ use lanternway_format::{Fingerprint, PublicKey, Timestamp};
 const MAX_FILE_BYTES: u64 = 256 << 20;
 
 /// How far a file's newest measurement may be from the present.
-const MAX_AGE: Duration = Duration::from_secs(3 * 24 * 3600);
+pub(crate) const MAX_AGE: Duration = Duration::from_secs(3 * 24 * 3600);
 
 /// A scanner's measurements.
 #[derive(Clone, Debug, PartialEq, Eq)]

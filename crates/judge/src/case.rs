@@ -11,6 +11,7 @@ use lanternway_protocol::Subject;
 
 use super::{
     Measurement, Past, Policy,
+    standing::Standing,
     weights::{self, Basis, Shares, WeightClaim, earned},
 };
 
@@ -38,7 +39,7 @@ pub(super) struct Wanted {
 }
 
 impl Policy {
-    pub(super) fn wanted(&self, case: &Case<'_>, rules: &Rules) -> Wanted {
+    pub(super) fn wanted(&self, case: &Case<'_>, rules: &Rules, standing: Standing) -> Wanted {
         let profile = case.subject.profile;
         let cap = self.cap(profile.role);
         let up_to = |figure: Option<u32>, most: u32| figure.map(|figure| figure.min(most));
@@ -64,7 +65,14 @@ impl Policy {
                 case.own_figure.or(listed),
                 earned.min(rules.get(UNMEASURED_WEIGHT)),
             ),
-            // Without this, the loss of one scanner too many would cut every fast relay down at once.
+            (Role::Relay, Measurement::NoFile)
+                if case.was_measured == Some(true) && standing != Standing::Lapsed =>
+            {
+                measured = None;
+                let own = case.own_figure.filter(|_| standing == Standing::Caps);
+                listed.map(|listed| listed.min(own.unwrap_or(listed)))
+            }
+            // Without this, giving up scanners would cut every fast relay down at once.
             (Role::Relay, Measurement::NoFile) => {
                 if measured_above_cap.is_some() {
                     // A parent of version 3 has no mark to keep, so the move to version 4 must set it.

@@ -65,7 +65,8 @@ impl Knowledge {
 
     /// Why the operator's list for a sanction names the relay with this profile, if it does.
     pub fn naming(&self, sanction: Flags, profile: &Profile) -> Option<Naming> {
-        let past = Past::of(self.list.borrow().as_deref(), profile);
+        let rules = self.rules();
+        let past = Past::of(self.list.borrow().as_deref(), profile, &rules);
         past.naming(&self.policy.borrow(), sanction, profile)
     }
 

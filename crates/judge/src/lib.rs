@@ -10,6 +10,7 @@ mod past;
 mod policy;
 pub mod prober;
 mod rules;
+mod standing;
 #[cfg(test)]
 mod tests;
 mod weights;
@@ -36,6 +37,7 @@ pub use past::Naming;
 use past::Past;
 pub use policy::Policy;
 pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Merits, Thresholds};
+use standing::Standings;
 pub use weights::earned;
 
 use crate::prober::{MIN_SUSPICIOUS_FAILURES, Question, sweep_time};
@@ -55,6 +57,7 @@ pub struct Judge {
     doubting_since: BTreeMap<Question, Period>,
     /// The heights of the documents that it has voted for while no relay answered or refused a probe.
     silent_heights: BTreeSet<Height>,
+    standings: Standings,
 }
 
 /// What is known of each subject, in their order.
@@ -72,6 +75,7 @@ impl Judge {
             knowledge,
             doubting_since: BTreeMap::new(),
             silent_heights: BTreeSet::new(),
+            standings: Standings::default(),
         }
     }
 
@@ -189,7 +193,7 @@ impl lanternway_protocol::Judge for Judge {
         let shows_measured = list
             .as_deref()
             .is_some_and(|it| Version::of(it) >= Version::V4);
-        let file = policy.fresh_measurements(now.wall);
+        let standing = self.standings.update(list.as_ref(), &policy, now.wall);
 
         let mut history = self.knowledge.history();
         // A key that has moved is two subjects, and is up if it answers at either address.
@@ -207,11 +211,11 @@ impl lanternway_protocol::Judge for Judge {
             running: running[index].map(|up| up && !findings.has_disowned(subject.profile)),
             serves: serving[index],
             own_figure: history.own_figure_of(subject.profile, subject.listed),
-            measurement: Measurement::of(&subject.profile.identity, file),
+            measurement: (self.standings).measurement(&subject.profile.identity, &policy, now.wall),
             was_measured: (subject.listed.filter(|_| shows_measured)).map(Entry::is_measured),
             past: (subject.listed).map_or_else(
-                || Past::of(list.as_deref(), subject.profile),
-                Past::of_entry,
+                || Past::of(list.as_deref(), subject.profile, &rules),
+                |entry| Past::of_entry(entry, &rules),
             ),
             is_exit: is_exit(&subject.profile.policy),
             age: rules.age(
@@ -223,7 +227,7 @@ impl lanternway_protocol::Judge for Judge {
         let cases: Vec<_> = subjects.iter().enumerate().map(case).collect();
         let wanted: Vec<_> = cases
             .iter()
-            .map(|case| policy.wanted(case, &rules))
+            .map(|case| policy.wanted(case, &rules, standing))
             .collect();
         let weights = share_out(&cases, &wanted, &rules);
         let held_back = cases.iter().enumerate().filter_map(|(index, case)| {

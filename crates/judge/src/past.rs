@@ -1,9 +1,13 @@
 //! Whom the operator's lists name: a relay by what it states, and one with hits by what it had too.
 
-use lanternway_format::{Body, Entry, Flags, Profile, Selectors};
+use lanternway_format::{Body, Entry, Flags, Hit, Profile, Selectors, admission::params::Rules};
 use lanternway_merge::sanctions;
 
 use crate::{Pattern, Patterns, Policy};
+
+/// For how many documents a hit on an address waits for a sanction. Operators take days to agree, and one who names
+/// the address much later means its next tenant. A tenant can't be what ends it, since the relay could plant one.
+const DOCUMENTS_TO_AGREE: u64 = 168;
 
 /// What the newest document holds against an identity. An authority keeps none of it itself, so it judges
 /// alike after a lost disk or a hand-over.
@@ -13,6 +17,8 @@ pub struct Past {
     pub imposed: Flags,
     /// What it had at each recorded hit.
     hits: Vec<Selectors>,
+    /// Those of them that have waited too long for a sanction.
+    lapsed: Vec<Selectors>,
     /// What it is listed with.
     listed: Option<Selectors>,
 }
@@ -30,21 +36,32 @@ pub enum Naming {
 }
 
 impl Past {
-    pub fn of(list: Option<&Body>, profile: &Profile) -> Self {
+    pub fn of(list: Option<&Body>, profile: &Profile, rules: &Rules) -> Self {
         if let Some(entry) = list.and_then(|list| list.entry(&profile.identity)) {
-            return Self::of_entry(entry);
+            return Self::of_entry(entry, rules);
         }
         let record = list.and_then(|list| list.sanctioned(profile.identity.id()));
         record.map_or_else(Self::default, |record| Self {
             imposed: sanctions(record.flags),
             hits: record.hits.iter().map(|hit| hit.selectors).collect(),
-            listed: None,
+            ..Self::default()
         })
     }
 
-    pub fn of_entry(entry: &Entry) -> Self {
+    pub fn of_entry(entry: &Entry, rules: &Rules) -> Self {
+        let (imposed, age) = (
+            sanctions(entry.flags),
+            rules.height().since(rules.aging_since(entry)),
+        );
+        let has_lapsed =
+            |hit: &Hit| imposed.is_empty() && age > u64::from(hit.age) + DOCUMENTS_TO_AGREE;
         Self {
-            imposed: sanctions(entry.flags),
+            imposed,
+            lapsed: entry
+                .hits()
+                .filter(has_lapsed)
+                .map(|hit| hit.selectors)
+                .collect(),
             hits: entry.hits().map(|hit| hit.selectors).collect(),
             listed: Some(Selectors::of(&entry.profile)),
         }
@@ -67,9 +84,9 @@ impl Past {
         // A bad exit that its family keeps marked escapes nothing, and the address that it has left may be
         // rejected for a new tenant.
         let is_a_tenants = |hit: &Selectors, pattern: &Pattern| {
-            (sanction, self.imposed) == (Flags::VALID, Flags::BAD_EXIT)
-                && matches!(pattern, Pattern::Range(_))
-                && hit.family.is_some_and(|it| policy.bad_exits.have_id(it))
+            let stays_marked = (sanction, self.imposed) == (Flags::VALID, Flags::BAD_EXIT)
+                && hit.family.is_some_and(|it| policy.bad_exits.have_id(it));
+            matches!(pattern, Pattern::Range(_)) && (stays_marked || self.lapsed.contains(hit))
         };
         let by_hit = (self.hits.iter())
             .find_map(|hit| list.matching(*hit).find(|it| !is_a_tenants(hit, it)));

@@ -1,5 +1,6 @@
 //! `scan`: follows the list, measures its relays, and keeps a bandwidth file.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use clap::{Args, value_parser};
-use lanternway_client::{Client, Network};
+use lanternway_client::{Client, Directory, Network};
 use lanternway_net::{Backoff, Clock};
 use lanternway_scanner::{Hook, Pace, Relay, Scanner};
 use tokio::sync::watch;
@@ -21,6 +22,9 @@ pub const EXAMPLE: &str = "Example:\n  lanternway scan --network network.toml --
 /// The pauses after the annex couldn't be had.
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LAST_RETRY: Duration = Duration::from_secs(300);
+
+/// Far shorter than a measurement.
+const EXPIRY_CHECKS: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub struct Options {
@@ -65,12 +69,14 @@ pub async fn run(mut options: Options, output: &Output) -> anyhow::Result<()> {
         arguments: options.hook,
     };
     let (relays, lists) = watch::channel(Vec::new());
+    let newest = Cell::new(None);
     let measure = async |relay: &Relay, length| hook.measure(relay, length).await;
     let report = |coverage| drop(output.report(&coverage, coverage));
     until_stopped(async {
         tokio::select! {
             never = client.clone().follow() => match never {},
-            never = follow_relays(&client, &relays) => match never {},
+            never = follow_relays(&client, &relays, &newest) => match never {},
+            never = withdraw_expired(&relays, &newest) => match never {},
             never = scanner.run(lists, measure, report) => match never {},
         }
     })
@@ -80,7 +86,11 @@ pub async fn run(mut options: Options, output: &Output) -> anyhow::Result<()> {
 }
 
 /// The file names relays by their whole keys, which only the annex has.
-async fn follow_relays(client: &Client, relays: &watch::Sender<Vec<Relay>>) -> Infallible {
+async fn follow_relays(
+    client: &Client,
+    relays: &watch::Sender<Vec<Relay>>,
+    newest: &Cell<Option<Directory>>,
+) -> Infallible {
     let (mut period, mut whole) = (None, None);
     let mut retry = Backoff::new(FIRST_RETRY, LAST_RETRY);
     loop {
@@ -89,12 +99,31 @@ async fn follow_relays(client: &Client, relays: &watch::Sender<Vec<Relay>>) -> I
             Ok(list) => {
                 relays.send_replace(Relay::all_in(whole.insert(list)));
                 period = Some(directory.period());
+                newest.set(Some(directory));
                 retry.reset();
             }
             Err(error) => {
                 tracing::warn!("{error}");
                 tokio::time::sleep(retry.pause(1.0)).await;
             }
+        }
+    }
+}
+
+/// Relays may have other keys and addresses than an expired list says, and would fail through no fault of theirs.
+async fn withdraw_expired(
+    relays: &watch::Sender<Vec<Relay>>,
+    newest: &Cell<Option<Directory>>,
+) -> Infallible {
+    loop {
+        tokio::time::sleep(EXPIRY_CHECKS).await;
+        let directory = newest.take();
+        match directory.as_ref().and_then(|it| it.document().err()) {
+            Some(cause) => {
+                tracing::warn!("nothing is measured until a newer list comes: {cause}");
+                relays.send_replace(Vec::new());
+            }
+            None => newest.set(directory),
         }
     }
 }

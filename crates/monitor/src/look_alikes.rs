@@ -87,11 +87,24 @@ impl Search {
         // A group shows under each of its traits. Joining those would pull in neighbours that share just one.
         let (mut groups, mut taken) = (Vec::new(), BTreeSet::new());
         for (_, _, holders) in candidates {
-            let left =
-                Vec::from_iter((holders.iter().copied()).filter(|it| !taken.contains(&it.id())));
-            if let Some((_, first)) = influx(&left) {
-                taken.extend(left[first..].iter().map(|it| it.id()));
-                groups.push(Group::of(&left[first..]));
+            let find = |taken: &BTreeSet<_>| {
+                let left = holders
+                    .iter()
+                    .copied()
+                    .filter(|it| !taken.contains(&it.id()));
+                let mut left = Vec::from_iter(left);
+                influx(&left).map(|(_, first)| left.split_off(first))
+            };
+            // Anybody can copy a family's traits, and one copy mustn't make it a group that isn't a family. Only one
+            // is split off, so a party that declares several is still found.
+            let family = find(&taken).map(|found| largest_family(&found));
+            if let Some(family) = family.filter(|it| it.len() >= self.at_least) {
+                taken.extend(family.iter().map(|it| it.id()));
+                groups.push(Group::of(&family));
+            }
+            if let Some(rest) = find(&taken) {
+                taken.extend(rest.iter().map(|it| it.id()));
+                groups.push(Group::of(&rest));
             }
         }
         groups
@@ -150,6 +163,25 @@ impl<'a> Group<'a> {
             .map(|it| list.height.since(it.listed_since));
         [ages.clone().min(), ages.max()].map(Option::unwrap_or_default)
     }
+}
+
+/// The relays of each family key.
+fn families<'a>(relays: impl Iterator<Item = &'a Entry>) -> impl Iterator<Item = Vec<&'a Entry>> {
+    let mut families = BTreeMap::<_, Vec<_>>::new();
+    for (key, relay) in relays.filter_map(|it| Some((it.profile.family?, it))) {
+        families.entry(key).or_default().push(relay);
+    }
+    families.into_values()
+}
+
+fn largest_family<'a>(relays: &[&'a Entry]) -> Vec<&'a Entry> {
+    (families(relays.iter().copied()).max_by_key(Vec::len)).unwrap_or_default()
+}
+
+/// The relays that share their family key with another. A stranger can draw a family of any size into a group.
+pub fn in_families(list: &Body) -> BTreeSet<Fingerprint> {
+    let declared = families(list.relays()).filter(|it| it.len() > 1);
+    declared.flatten().map(Entry::id).collect()
 }
 
 pub(crate) fn newest_alert(state: &Observed) -> Option<Alert> {

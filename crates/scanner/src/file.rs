@@ -10,7 +10,7 @@ use lanternway_format::{PublicKey, Timestamp};
 
 use crate::results::{KEPT_RESULTS, Record, Results};
 
-/// A relay's line has about 130 bytes.
+/// A relay's line has about 170 bytes.
 const MAX_FILE_BYTES: u64 = 256 << 20;
 const SOFTWARE: &str = "software=lanternway";
 const TERMINATOR: &str = "=====";
@@ -77,8 +77,9 @@ impl ResultsFile {
             let rates = Vec::from_iter(record.rates.iter().map(u32::to_string));
             let _ = writeln!(
                 text,
-                "bw={}{mark} master_key_ed25519={relay} measured_at={} results={}",
+                "bw={}{mark} master_key_ed25519={relay} node_id=${} measured_at={} results={}",
                 record.bandwidth(),
+                hex::encode_upper(relay.id().0),
                 record.time.as_secs(),
                 rates.join(",")
             );

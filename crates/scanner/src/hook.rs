@@ -6,11 +6,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt as _;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use lanternway_format::{Document, Period, PublicKey};
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus, kill_process, kill_process_group, waitid,
+};
 use tokio::io::AsyncReadExt as _;
 use tokio::net::unix::pipe::Receiver;
 use tokio::time::{sleep, timeout};
@@ -19,6 +21,7 @@ use tokio::time::{sleep, timeout};
 const SETUP: Duration = Duration::from_secs(30);
 /// What a hook leaves running has at least this long to pass its output on.
 const LINGER: Duration = Duration::from_millis(500);
+const LAST_MOMENT: Duration = Duration::from_millis(50);
 /// How much is kept of each of a hook's two outputs.
 const MAX_OUTPUT_BYTES: u64 = 1024;
 /// 100 Gbit/s. No circuit is faster, so a hook that says so has miscounted.
@@ -70,9 +73,10 @@ impl Hook {
     pub async fn measure(&self, relay: &Relay, length: Duration) -> Result<u32, HookError> {
         let (mut answer, mut remarks) = (Vec::new(), Vec::new());
         let run = async {
-            let mut group = Group(self.command(relay, length).spawn()?);
-            let mut out = pipe(group.0.stdout.take())?.take(MAX_OUTPUT_BYTES);
-            let mut errors = pipe(group.0.stderr.take())?.take(MAX_OUTPUT_BYTES);
+            let mut hook = self.command(relay, length).spawn()?;
+            let group = Group(Pid::from_child(&hook));
+            let mut out = pipe(hook.stdout.take())?.take(MAX_OUTPUT_BYTES);
+            let mut errors = pipe(hook.stderr.take())?.take(MAX_OUTPUT_BYTES);
             let listen = async {
                 errors.read_to_end(&mut remarks).await?;
                 tokio::io::copy(errors.get_mut(), &mut tokio::io::sink()).await
@@ -80,9 +84,14 @@ impl Hook {
             // Closing the pipe ends a hook that prints without end.
             let read = async { out.read_to_end(&mut answer).await.map(|_| drop(out)) };
             tokio::select! {
-                outputs = async { tokio::try_join!(read, listen) } => outputs,
+                outputs = async { tokio::try_join!(read, listen) } => outputs?,
                 never = group.end_with_hook() => match never {},
+            };
+            // Its pipes close a moment before it has a status.
+            if answer.is_empty() && group.status().is_none() {
+                sleep(LAST_MOMENT).await;
             }
+            Ok(group.status().and_then(|it| it.terminating_signal()))
         };
         let outcome = timeout(length + SETUP, run).await;
         let [answer, remarks] =
@@ -93,10 +102,14 @@ impl Hook {
                 program: self.program.clone(),
                 cause,
             }),
-            Ok(Ok(_)) => match rate(&answer, length) {
+            Ok(Ok(signal)) => match rate(&answer, length) {
                 Some(0) => Err(HookError::Nothing { remarks }),
                 Some(rate) => Ok(rate),
-                None => Err(HookError::NoAnswer { answer, remarks }),
+                None => Err(HookError::NoAnswer {
+                    answer,
+                    remarks,
+                    signal,
+                }),
             },
         }
     }
@@ -132,15 +145,13 @@ fn rate(answer: &str, length: Duration) -> Option<u32> {
 /// A hook and all that it has started, which end when this is dropped.
 ///
 /// Not Tokio's processes: they need its signals, which the C library would then have too.
-struct Group(Child);
+struct Group(Pid);
 
 impl Group {
     /// A child that outlived the hook would hold its pipes open, and so make it seem to hang.
     async fn end_with_hook(&self) -> Infallible {
-        let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         loop {
-            let status = waitid(WaitId::Pid(Pid::from_child(&self.0)), peek);
-            let has_exited = status.is_ok_and(|it| it.is_some());
+            let has_exited = self.status().is_some();
             sleep(LINGER).await;
             if has_exited {
                 self.kill();
@@ -148,18 +159,26 @@ impl Group {
         }
     }
 
+    fn status(&self) -> Option<WaitIdStatus> {
+        let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(self.0), peek).ok().flatten()
+    }
+
     /// Until the hook is waited for, its id can't be another group's.
     fn kill(&self) {
-        let _ = kill_process_group(Pid::from_child(&self.0), Signal::KILL);
+        let _ = kill_process_group(self.0, Signal::KILL);
     }
 }
 
 impl Drop for Group {
     fn drop(&mut self) {
         self.kill();
-        if self.0.kill().is_ok() {
-            let _ = self.0.wait();
-        }
+        // It may have left its group.
+        let hook = self.0;
+        let _ = kill_process(hook, Signal::KILL);
+        // One that hangs in the kernel outlasts the signal, and mustn't hold up the others.
+        let reap = move || waitid(WaitId::Pid(hook), WaitIdOptions::EXITED).is_ok();
+        let _ = std::thread::Builder::new().spawn(reap);
     }
 }
 
@@ -171,8 +190,15 @@ pub enum HookError {
     Run { program: OsString, cause: io::Error },
     #[error("the hook was killed {SETUP:?} after its time, and had said {remarks:?}")]
     Hung { remarks: String },
-    #[error("the hook printed {answer:?}, not `bytes=` and a likely number, and said {remarks:?}")]
-    NoAnswer { answer: String, remarks: String },
+    #[error(
+        "the hook printed {answer:?}, not `bytes=` and a likely number, and said {remarks:?}{}",
+        signal.map(|it| format!("; it died of signal {it}")).unwrap_or_default()
+    )]
+    NoAnswer {
+        answer: String,
+        remarks: String,
+        signal: Option<i32>,
+    },
     #[error("the hook got less than 1 kB/s, and said {remarks:?}")]
     Nothing { remarks: String },
 }

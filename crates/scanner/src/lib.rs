@@ -9,6 +9,7 @@ mod file;
 mod hook;
 mod results;
 mod scanner;
+mod trial;
 
 pub use hook::{Hook, HookError, Relay};
 pub use results::Coverage;

@@ -9,6 +9,8 @@ use serde::Serialize;
 
 /// How many of a relay's results count.
 pub const KEPT_RESULTS: usize = 5;
+/// How long results count without a newer one. It is as long as authorities use a file.
+const LIFETIME: Duration = Duration::from_secs(3 * 24 * 3600);
 /// How long a relay that is out of use keeps its results.
 const MEMORY: Duration = Duration::from_secs(28 * 24 * 3600);
 
@@ -16,13 +18,14 @@ const MEMORY: Duration = Duration::from_secs(28 * 24 * 3600);
 pub struct Results {
     pub relays: HashMap<PublicKey, Record>,
     /// Whether the first pass is over. A file from before would cut each relay that it lacks to the least weight.
-    /// It is never unset, or a crowd of newcomers could put every relay back on its own word.
+    /// Only [`is_outdated`](Self::is_outdated) unsets it, or a crowd of newcomers could put every relay back on its own word.
     pub is_complete: bool,
 }
 
 impl Results {
     pub fn add(&mut self, relay: PublicKey, rate: u32, time: Timestamp) {
-        let mut rates = self.relays.remove(&relay).map_or(Vec::new(), |it| it.rates);
+        let earlier = self.relays.remove(&relay).filter(|it| it.is_recent(time));
+        let mut rates = earlier.map_or(Vec::new(), |it| it.rates);
         rates.insert(0, rate);
         rates.truncate(KEPT_RESULTS);
         self.relays.insert(relay, Record { time, rates });
@@ -32,8 +35,19 @@ impl Results {
         self.relays.retain(|relay, record| {
             // One result from a clock that was ahead would date the file so that no authority uses it.
             record.time = record.time.min(now);
-            is_listed(relay) || now.since(record.time) <= MEMORY
+            record.is_recent(now) || !is_listed(relay) && now.since(record.time) <= MEMORY
         });
+    }
+
+    /// Whether none is recent. The first new one would date the whole file, so it must begin a new first pass.
+    pub fn is_outdated(&self, now: Timestamp) -> bool {
+        !self.relays.values().any(|it| it.is_recent(now))
+    }
+
+    /// The relay's second best recent result, or its only one. The best may have been luck.
+    pub fn figure(&self, relay: &PublicKey, now: Timestamp) -> Option<u32> {
+        let record = self.relays.get(relay).filter(|it| it.is_recent(now));
+        record.map(|it| it.ranked(usize::from(it.rates.len() > 1)))
     }
 
     /// Whether the relay's last measurement succeeded, if it has had one.
@@ -50,14 +64,23 @@ pub struct Record {
 }
 
 impl Record {
+    fn is_recent(&self, now: Timestamp) -> bool {
+        now.since(self.time) <= LIFETIME
+    }
+
     /// The second best of five results, or the best of fewer.
     ///
     /// Whatever else is slow on the way can only lower a result, so the high ones are nearest the truth.
     pub fn bandwidth(&self) -> u32 {
+        // The file's format has no use for 0.
+        self.ranked(self.rates.len() / KEPT_RESULTS).max(1)
+    }
+
+    /// The result that so many others are at least as good as.
+    fn ranked(&self, better: usize) -> u32 {
         let mut rates = self.rates.clone();
         rates.sort_unstable_by(|one, other| other.cmp(one));
-        // The file's format has no use for 0.
-        rates[rates.len() / KEPT_RESULTS].max(1)
+        rates[better]
     }
 }
 

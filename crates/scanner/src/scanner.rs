@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,16 +14,18 @@ use lanternway_format::PublicKey;
 use lanternway_net::Clock;
 use rand::seq::{IteratorRandom as _, SliceRandom as _};
 use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, sleep, sleep_until};
-use tracing::{debug, error, info, warn};
+use tokio::time::{Instant, sleep_until};
+use tracing::error;
 
 use crate::file::ResultsFile;
 use crate::results::Results;
+use crate::trial::{self, Outcome, Subject};
 use crate::{Coverage, HookError, Relay};
 
-/// So many relays that passed before must fail too for a failure to be the scanner's own. A relay's friends can
-/// cover for it only if they are all of them.
-const WITNESSES: usize = 3;
+/// A trial's witnesses are among so many relays, drawn at random. They nearly always include some of the fastest tenth.
+const CANDIDATES: usize = 64;
+/// How many times sooner than its next turn a relay is tried again, if this machine seems to lack IPv6.
+const IPV6_TRIES_PER_TURN: u32 = 8;
 /// The file is written at most once a second, and more seldom if it is long, so as not to wear out a disk.
 const SAVED_RELAYS_PER_SECOND: u64 = 100;
 
@@ -45,16 +48,33 @@ pub struct Scanner {
     clock: Clock,
     listed: HashMap<PublicKey, Turn>,
     running: HashSet<PublicKey>,
-    /// The relays of the first list, which make up the first pass.
-    first_pass: Vec<PublicKey>,
+    /// The relays that make up the first pass, once there is a list.
+    first_pass: Option<HashSet<PublicKey>>,
+    /// The families of addresses for which the last trial found a fault of the scanner's own.
+    faulty: HashSet<Family>,
 }
 
 #[derive(Clone)]
 struct Turn {
     relay: Relay,
     due: Instant,
-    /// Held while the hook runs. A relay that was measured while it served as a witness would seem half as fast.
     line: Arc<Mutex<()>>,
+}
+
+/// That of the address which a hook tries first. A machine may lack either.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Family {
+    V4,
+    V6,
+}
+
+impl Family {
+    fn of(addresses: &[SocketAddr]) -> Self {
+        match addresses.first() {
+            Some(SocketAddr::V6(_)) => Self::V6,
+            _ => Self::V4,
+        }
+    }
 }
 
 impl Scanner {
@@ -68,11 +88,13 @@ impl Scanner {
             clock,
             listed: HashMap::new(),
             running: HashSet::new(),
-            first_pass: Vec::new(),
+            first_pass: None,
+            faulty: HashSet::new(),
         })
     }
 
     /// Measures the relays of the newest list for ever, and calls `report` whenever it has written the file.
+    /// An empty list stops it until the next.
     pub async fn run(
         &mut self,
         mut lists: watch::Receiver<Vec<Relay>>,
@@ -89,12 +111,16 @@ impl Scanner {
                 Ok(()) = lists.changed() => self.handle_list(&lists.borrow_and_update()),
                 Some(turn) = when_due(next) => {
                     self.running.insert(turn.relay.identity);
-                    let witnesses = self.witnesses(&turn.relay);
-                    trials.push(try_relay(turn, witnesses, self.pace.length, &measure));
+                    let (subject, witnesses) = (self.subject(&turn), self.witnesses(&turn.relay));
+                    let began_in_a_fault = self.faulty.contains(&Family::of(&turn.relay.addresses));
+                    let (length, measure) = (self.pace.length, &measure);
+                    trials.push(async move {
+                        let outcome = trial::run(&subject, witnesses, length, measure).await;
+                        (subject.relay, outcome, began_in_a_fault)
+                    });
                 }
-                Some((relay, rate)) = trials.next() => {
-                    self.handle_result(relay, rate);
-                    is_unsaved |= rate.is_some();
+                Some((relay, outcome, began_in_a_fault)) = trials.next() => {
+                    is_unsaved |= self.handle_outcome(&relay, outcome, began_in_a_fault);
                 }
                 () = sleep_until(next_save), if is_unsaved => {
                     next_save = Instant::now() + Duration::from_secs(1 + self.listed.len() as u64 / SAVED_RELAYS_PER_SECOND);
@@ -111,7 +137,7 @@ impl Scanner {
         let (results, listed) = (&mut self.results, &self.listed);
         results.tidy(|relay| listed.contains_key(relay), self.clock.now());
         let is_done = |relay| results.relays.contains_key(relay) || !listed.contains_key(relay);
-        results.is_complete |= !listed.is_empty() && self.first_pass.iter().all(is_done);
+        results.is_complete |= !listed.is_empty() && self.first_pass.iter().flatten().all(is_done);
         // With no list, nothing was measured, and nobody is known to have left.
         if !listed.is_empty() {
             self.file.write(results)?;
@@ -138,18 +164,48 @@ impl Scanner {
             }
         };
         self.listed = relays.iter().map(|it| (it.identity, turn(it))).collect();
-        if self.first_pass.is_empty() {
-            self.first_pass = self.listed.keys().copied().collect();
+        if self.first_pass.is_none() && !self.listed.is_empty() {
+            self.first_pass = Some(self.listed.keys().copied().collect());
         }
     }
 
-    fn handle_result(&mut self, relay: PublicKey, rate: Option<u32>) {
+    /// Returns whether the file has changed.
+    fn handle_outcome(&mut self, tried: &Relay, outcome: Outcome, began_in_a_fault: bool) -> bool {
+        let (relay, family) = (tried.identity, Family::of(&tried.addresses));
         self.running.remove(&relay);
-        let due = rate.map_or_else(Instant::now, |rate| {
-            self.results.add(relay, rate, self.clock.now());
-            self.draw_turn(&relay)
+        let is_as_tried = (self.listed.get(&relay)).is_some_and(|Turn { relay: it, .. }| {
+            (it.onion_key, &it.addresses) == (tried.onion_key, &tried.addresses)
         });
+        match outcome {
+            Outcome::OwnFault => self.faulty.insert(family),
+            Outcome::Result(_) => self.faulty.remove(&family),
+        };
+        let (due, has_changed) = match outcome {
+            // The fault may have ended just before the witness's run, or the list was out of date.
+            Outcome::Result(0) if began_in_a_fault || !is_as_tried => (Instant::now(), false),
+            Outcome::Result(rate) => {
+                self.add_result(relay, rate);
+                (self.draw_turn(&relay), true)
+            }
+            // A machine without IPv6 still measures nearly all relays, so the first pass goes on without this one.
+            Outcome::OwnFault if family == Family::V6 => (
+                Instant::now() + self.pace.every / IPV6_TRIES_PER_TURN,
+                self.first_pass.as_mut().is_some_and(|it| it.remove(&relay)),
+            ),
+            Outcome::OwnFault => (Instant::now(), false),
+        };
         self.listed.entry(relay).and_modify(|turn| turn.due = due);
+        has_changed
+    }
+
+    fn add_result(&mut self, relay: PublicKey, rate: u32) {
+        let now = self.clock.now();
+        if self.results.is_complete && self.results.is_outdated(now) {
+            self.results.is_complete = false;
+            let listed = self.listed.keys().copied();
+            self.first_pass = (!self.listed.is_empty()).then(|| listed.collect());
+        }
+        self.results.add(relay, rate, now);
     }
 
     /// A relay can't foresee its turn, and no result brings it nearer: a second try would be a reward for failing.
@@ -169,48 +225,34 @@ impl Scanner {
         (waiting.min_by_key(|it| it.due)).filter(|_| self.running.len() < self.pace.parallel)
     }
 
-    fn witnesses(&self, accused: &Relay) -> Vec<Turn> {
-        let others = (self.listed.iter()).filter(|(relay, _)| **relay != accused.identity);
-        let good = others.filter(|(relay, _)| self.results.passed(relay) == Some(true));
-        let chosen = good.choose_multiple(&mut rand::rng(), WITNESSES);
-        Vec::from_iter(chosen.into_iter().map(|(_, turn)| turn.clone()))
+    fn subject(&self, turn: &Turn) -> Subject {
+        Subject {
+            relay: turn.relay.clone(),
+            figure: self.results.figure(&turn.relay.identity, self.clock.now()),
+            line: turn.line.clone(),
+        }
+    }
+
+    /// Each has only its address of the accused's family, since a run by the other would show nothing.
+    fn witnesses(&self, accused: &Relay) -> Vec<Subject> {
+        let family = Family::of(&accused.addresses);
+        let is_alike = |address: &SocketAddr| Family::of(&[*address]) == family;
+        let good = self.listed.values().filter(|Turn { relay, .. }| {
+            relay.identity != accused.identity
+                && self.results.passed(&relay.identity) == Some(true)
+                && (Family::of(&relay.addresses) == family || relay.addresses.iter().any(is_alike))
+        });
+        let mut chosen = good.choose_multiple(&mut rand::rng(), CANDIDATES);
+        chosen.shuffle(&mut rand::rng());
+        Vec::from_iter(chosen.into_iter().map(|turn| {
+            let mut witness = self.subject(turn);
+            witness.relay.addresses.retain(is_alike);
+            witness
+        }))
     }
 }
 
 async fn when_due(turn: Option<Turn>) -> Option<Turn> {
     sleep_until(turn.as_ref()?.due).await;
     turn
-}
-
-/// The relay's result, or `None` if nothing shows that the hook and the scanner's own line work.
-///
-/// The kind of failure doesn't say whose it is, since a relay may be able to hang or crash the hook.
-async fn try_relay(
-    turn: Turn,
-    witnesses: Vec<Turn>,
-    length: Duration,
-    measure: &impl AsyncFn(&Relay, Duration) -> Result<u32, HookError>,
-) -> (PublicKey, Option<u32>) {
-    let (relay, id) = (&turn.relay, turn.relay.identity.id());
-    let measure = async |turn: &Turn| {
-        let _alone = turn.line.lock().await;
-        measure(&turn.relay, length).await
-    };
-    let cause = match measure(&turn).await {
-        Ok(rate) => {
-            debug!("relay {id} carried {rate} kB/s");
-            return (relay.identity, Some(rate));
-        }
-        Err(cause) => cause,
-    };
-    for witness in witnesses {
-        if measure(&witness).await.is_ok() {
-            info!("relay {id} failed its measurement: {cause}");
-            return (relay.identity, Some(0));
-        }
-    }
-    warn!("relay {id} has no result, since no other shows that the hook works: {cause}");
-    // A hook that fails at once must not be run without pause.
-    sleep(length).await;
-    (relay.identity, None)
 }

@@ -42,6 +42,12 @@ async fn a_hook_is_told_of_the_relay_and_its_bytes_are_spread_over_the_whole_tim
 }
 
 #[tokio::test]
+async fn a_hook_that_dies_of_a_signal_is_said_to() {
+    let error = run("sh", "sleep 100 & kill -TERM $$").await.unwrap_err();
+    assert!(error.to_string().ends_with("signal 15"), "{error}");
+}
+
+#[tokio::test]
 async fn junk_and_crashes_are_no_rate() {
     assert_eq!(
         run("sh", "echo bytes=125000000000").await.unwrap(),

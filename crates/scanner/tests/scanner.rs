@@ -1,8 +1,9 @@
 //! The scanner in virtual time, as the authorities' reader sees its file.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 use std::fs;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ struct Scene {
     lists: watch::Sender<Vec<Relay>>,
     /// The relay of each run of the hook.
     runs: RefCell<Vec<u32>>,
+    has_ipv6: Cell<bool>,
 }
 
 impl Scene {
@@ -39,6 +41,7 @@ impl Scene {
             clock: Clock::system(),
             lists: watch::Sender::default(),
             runs: RefCell::default(),
+            has_ipv6: Cell::new(true),
         };
         scene.clock.run_from(Timestamp::from_secs(1_800_000_000));
         scene.list(1..=relays);
@@ -49,7 +52,7 @@ impl Scene {
         let relay = |number| Relay {
             identity: key(number),
             onion_key: key(number),
-            addresses: Vec::new(),
+            addresses: addresses(number),
             period: Period(1),
         };
         self.lists
@@ -64,7 +67,8 @@ impl Scene {
             self.runs.borrow_mut().push(number);
             assert!(running.borrow_mut().insert(number), "two share its line");
             assert!(running.borrow().len() <= PACE.parallel);
-            let rate = rate(number);
+            let has_route = self.has_ipv6.get() || relay.addresses[0].is_ipv4();
+            let rate = rate(number).filter(|_| has_route);
             sleep(rate.map_or(Duration::from_millis(10), |_| length)).await;
             running.borrow_mut().remove(&number);
             rate.ok_or(HookError::Hung {
@@ -104,6 +108,14 @@ impl Scene {
 
 fn key(number: u32) -> PublicKey {
     PublicKey(std::array::from_fn(|index| number.to_be_bytes()[index % 4]))
+}
+
+const ONLY_IPV6: u32 = 6000;
+
+/// A relay above [`ONLY_IPV6`] has only such an address, and the others have both.
+fn addresses(number: u32) -> Vec<SocketAddr> {
+    let both = ["192.0.2.1:1", "[2001:db8::1]:1"].map(|it| it.parse().unwrap());
+    both[usize::from(number > ONLY_IPV6)..].into()
 }
 
 fn honest(number: u32) -> Option<u32> {
@@ -236,4 +248,69 @@ fn two_scanners_cannot_keep_one_file() {
             .cause
             .contains("another scanner")
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_long_stop_no_old_result_counts_and_a_new_first_pass_begins() {
+    let scene = Scene::new(40);
+    scene.scan(FIVE_TURNS, |_| Some(9000)).await;
+    sleep(73 * HOUR).await;
+    scene.list(1..=41);
+    scene.scan(MINUTE, |_| Some(1000)).await;
+    assert!(scene.file().is_empty());
+    scene.scan(2 * MINUTE, |_| Some(1000)).await;
+    assert!((1..=41).all(|it| scene.weight(it) == Some(1000)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_with_only_ipv6_fails_only_where_ipv6_works() {
+    let (scene, relay) = (Scene::new(0), ONLY_IPV6 + 1);
+    scene.list([1, 2, relay]);
+    scene.has_ipv6.set(false);
+    scene.scan(8 * HOUR, honest).await;
+    assert_eq!([1, relay].map(|it| scene.weight(it)), [Some(100), None]);
+    assert!(scene.runs_of(relay) <= 9);
+    scene.has_ipv6.set(true);
+    scene
+        .scan(MINUTE, |it| honest(it).filter(|_| it != relay))
+        .await;
+    assert_eq!(scene.weight(relay), Some(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_line_costs_no_weight_and_a_slow_relay_loses_its_own() {
+    let scene = Scene::new(4);
+    scene.scan(FIVE_TURNS, |_| Some(5000)).await;
+    scene.scan(55 * HOUR, |_| Some(300)).await;
+    assert_eq!([1, 2, 3, 4].map(|it| scene.weight(it)), [Some(5000); 4]);
+    scene
+        .scan(FIVE_TURNS, |it| Some(if it == 1 { 300 } else { 5000 }))
+        .await;
+    assert_eq!([1, 2].map(|it| scene.weight(it)), [300, 5000].map(Some));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_failure_of_an_outage_is_no_relays_own() {
+    let scene = Scene::new(1);
+    scene.scan(MINUTE, honest).await;
+    scene.list(1..=2);
+    // The line comes back between the newcomer's third run and its witness's.
+    let rate = |it| honest(it).filter(|_| scene.runs_of(2) >= 3 + usize::from(it == 2));
+    scene.scan(5 * MINUTE, rate).await;
+    assert_eq!(scene.weight(2), Some(200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failure_by_a_list_that_has_been_withdrawn_does_not_count() {
+    let scene = Scene::new(1);
+    scene.scan(MINUTE, honest).await;
+    scene.list(1..=2);
+    let rate = |it| {
+        honest(it).filter(|_| it == 1).or_else(|| {
+            scene.list([1]);
+            None
+        })
+    };
+    scene.scan(MINUTE, rate).await;
+    assert_eq!((scene.runs_of(2), scene.weight(2)), (1, None));
 }

@@ -6,6 +6,7 @@
 mod founding;
 mod hits;
 mod sanctions;
+mod scanners;
 mod silence;
 
 use std::{

@@ -7,7 +7,7 @@ use anyhow::{Context as _, ensure};
 use clap::Args;
 use lanternway_files::config;
 use lanternway_format::{Body, Entry, Period};
-use lanternway_monitor::look_alikes::{Group, Search};
+use lanternway_monitor::look_alikes::{Group, Search, in_families};
 use serde_json::{Value, json};
 
 use super::{
@@ -60,7 +60,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
 
     let mut text = String::new();
     for (number, group) in &groups {
-        let heads = ["Id", "Nickname", "Address", "Flags", "Weight"];
+        let heads = ["Id", "Nickname", "Address", "Flags", "Weight", "Family"];
         let relays = table(&heads, group.relays.iter().map(|it| row(it)));
         writeln!(text, "{}\n{relays}\n", heading(*number, group, list))?;
     }
@@ -71,7 +71,9 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         groups.len()
     )?;
     if let Some(out) = &options.out {
-        let is_chosen = |it: &&(usize, Group)| !options.groups.is_empty() || !it.1.is_one_family();
+        let spared = options.groups.is_empty().then(|| in_families(list));
+        let is_spared = |relay: &Entry| spared.iter().any(|it| it.contains(&relay.id()));
+        let is_chosen = |it: &&(usize, Group)| !it.1.relays.iter().all(|relay| is_spared(relay));
         let chosen = Vec::from_iter(groups.iter().filter(is_chosen));
         ensure!(
             !chosen.is_empty(),
@@ -86,7 +88,12 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             for relay in &group.relays {
                 writeln!(
                     file,
-                    "{} # {} {}",
+                    "{}{} # {} {}",
+                    if is_spared(relay) {
+                        "# In a declared family: "
+                    } else {
+                        ""
+                    },
                     relay.id(),
                     relay.profile.nickname,
                     address(relay)
@@ -94,7 +101,8 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             }
         }
         config::write_atomically(out, file.as_bytes()).context("nothing was written")?;
-        let ids: usize = chosen.iter().map(|(_, it)| it.relays.len()).sum();
+        let relays = chosen.iter().flat_map(|(_, it)| &it.relays);
+        let ids = relays.filter(|it| !is_spared(it)).count();
         write!(
             text,
             "\nWrote {ids} ids to {}. Looking alike proves nothing, so check them first",
@@ -129,11 +137,12 @@ fn row(relay: &Entry) -> Vec<String> {
         address(relay),
         relay.flags.to_string(),
         relay.weight.to_string(),
+        or_dash(relay.profile.family.map(|it| it.id())),
     ]
 }
 
 fn object(number: usize, group: &Group) -> Value {
-    let relay = |it: &&Entry| json!({ "id": it.id(), "nickname": it.profile.nickname, "address": it.profile.address() });
+    let relay = |it: &&Entry| json!({ "id": it.id(), "nickname": it.profile.nickname, "address": it.profile.address(), "family": it.profile.family.map(|key| key.id()) });
     json!({
         "number": number,
         "traits": Vec::from_iter(group.traits.iter().map(ToString::to_string)),

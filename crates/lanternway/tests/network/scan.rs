@@ -3,15 +3,17 @@
 use std::fs;
 use std::os::unix::{fs::symlink, net::UnixListener};
 use std::process::Stdio;
+use std::time::Duration;
 
 use curve25519_dalek::MontgomeryPoint;
 use lanternway_files::config;
 use lanternway_format::PublicKey;
+use lanternway_net::system_time;
 use lanternway_router::{Measurement, Relay};
 use lanternway_testnet::Process;
 use tokio::net::TcpListener;
 
-use crate::net::{Net, await_some};
+use crate::net::{Net, await_some, sleep_until};
 use crate::support::{command, fail};
 
 #[test]
@@ -47,6 +49,39 @@ fn the_hooks_results_become_the_weights_in_the_signed_list() {
     });
     scan.terminate();
     assert!(await_some("its end", || scan.exit_status()).success());
+}
+
+#[test]
+#[ignore = "long"]
+fn a_scanner_stops_when_its_list_expires() {
+    let mut net = Net::start(0);
+    let _relay = net.start_relay("relay");
+    fs::write(net.dir().join("hook"), "echo >> runs; echo bytes=50000").unwrap();
+    let line = "scan --network network.toml --out file --length 1s --every 1s -- sh hook";
+    let (mut scan, log) = (command(net.dir(), line), net.dir().join("scan.log"));
+    scan.stdout(Stdio::null())
+        .stderr(fs::File::create(&log).unwrap());
+    let _scan = Process::spawn(scan).unwrap();
+    let file = net.dir().join("runs");
+    let runs = || fs::read(&file).unwrap_or_default().len();
+    await_some("a measurement", || (runs() > 0).then_some(()));
+
+    let all = net.authorities.clone();
+    net.cluster.kill(&all);
+    let is_told = || {
+        fs::read_to_string(&log)
+            .unwrap()
+            .contains("nothing is measured")
+    };
+    await_some("the expiry", || is_told().then_some(()));
+    let before = runs();
+    sleep_until(system_time() + Duration::from_secs(5));
+    // One may have been under way.
+    assert!(runs() <= before + 1);
+    net.cluster.start(&all).unwrap();
+    await_some("another measurement", || {
+        (runs() > before + 1).then_some(())
+    });
 }
 
 #[tokio::test]

@@ -131,3 +131,30 @@ fn the_alert_leaves_out_families_and_ends_with_a_sanction_or_after_24_documents(
     assert_eq!(with(|it| it.listed_since = Height(NOW - 24)), (1, false));
     assert_eq!(with(|it| it.listed_since = Height(NOW - 168)), (0, false));
 }
+
+/// So many of these relays with one contact are in families of this size.
+fn with_families(all: u32, declared: u32, size: u32) -> Body {
+    among_8000(0..all, |number, entry| {
+        one_contact(number, entry);
+        entry.profile.family =
+            (number < declared).then_some(PublicKey([(number / size) as u8; 32]));
+    })
+}
+
+#[test]
+fn strangers_that_copy_a_familys_contact_are_judged_without_it() {
+    let one = with_families(21, 20, 20);
+    assert_eq!((sizes(&one), alert(&one).is_some()), (vec![20], false));
+    let many = with_families(50, 20, 20);
+    assert_eq!(sizes(&many), [20, 30]);
+    assert!(alert(&many).unwrap().text.contains(": 30,"));
+}
+
+#[test]
+fn a_party_that_declares_many_families_is_still_found() {
+    for size in [1, 2, 10] {
+        let list = with_families(50, 50, size);
+        assert!(alert(&list).is_some());
+        assert_eq!(in_families(&list).len(), if size == 1 { 0 } else { 50 });
+    }
+}

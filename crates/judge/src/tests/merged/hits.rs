@@ -300,6 +300,26 @@ async fn a_relay_that_moves_while_operators_come_to_agree_is_sanctioned() {
     }
 }
 
+/// Three operators name a relay's address, and it moves. So many documents later, two more name the next tenant.
+async fn is_spared_by_the_next_tenants_sanction(documents: u64) -> bool {
+    let mut chain = Chain::new([]);
+    chain.round(&[chain.arrival(RELAY, into_range)]).await;
+    name(&chain, 6..9, Flags::VALID, &[RANGE]);
+    chain.change(shed_all).await;
+    chain.round(&[chain.arrival(RELAY + 1, into_range)]).await;
+    chain.rounds(documents).await;
+    name(&chain, 4..9, Flags::VALID, &[RANGE]);
+    chain.round(&[]).await;
+    assert!(!is_good(chain.entry(RELAY + 1)));
+    is_good(chain.entry(RELAY))
+}
+
+#[tokio::test(start_paused = true)]
+async fn operators_have_a_week_to_agree_on_an_address_that_a_relay_has_left() {
+    assert!(!is_spared_by_the_next_tenants_sanction(166).await);
+    assert!(is_spared_by_the_next_tenants_sanction(167).await);
+}
+
 /// The next tenant's sanction must not reach it.
 #[tokio::test(start_paused = true)]
 async fn two_liars_neither_make_a_hit_nor_keep_one() {
