@@ -6,6 +6,6 @@ A model that read release 0.6 found this.
 
 **Cause.** The serial then rests on the clock alone.
 
-**Fix.** The command refuses in that case, unless it has a document that hasn't expired. A machine whose records are merely old can still miss such a key, which the authority reports.
+**Fix.** The command refuses in that case, unless it has a document that hasn't expired. It also refuses a document that is over a day from its clock, since the only key left would be dated by a wrong one. A machine whose records are merely old can still miss such a key, which the authority reports.
 
 **Test.** `a_revocation_that_knows_no_earlier_key_takes_a_current_document`.

@@ -63,6 +63,7 @@ pub(crate) fn read(config_file: &Path) -> Result<(Config, Network), FileError> {
     (config.check_apart()).map_err(|cause| FileError::new(config_file, cause))?;
     let network = lanternway_files::read_network(&config.network)?;
     voids::check(&config.keys, &network, &config.network)?;
+    voids::check_is_whole(&config, &network)?;
     Ok((config, network))
 }
 

@@ -6,9 +6,12 @@
 use std::path::{Path, PathBuf};
 
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{Network, VoidPeriods};
+use lanternway_format::{Network, Period, VoidPeriods};
+use lanternway_server::Archive;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
+
+use crate::{Config, store::DOCUMENTS_FOLDER};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Voids {
@@ -25,6 +28,28 @@ pub fn check(keys: &Path, network: &Network, network_file: &Path) -> Result<(), 
         path(keys).display()
     );
     Err(FileError::new(network_file, cause))
+}
+
+/// Refuses a new voiding that leaves a stored document which builds on a void one. The next round would build on that.
+pub fn check_is_whole(config: &Config, network: &Network) -> Result<(), FileError> {
+    let known = read(&config.keys).void;
+    if network.file().void.iter().all(|it| known.contains(it)) {
+        return Ok(());
+    }
+    let is_left = |(period, parent): &(Period, Period)| {
+        !network.is_void(*period)
+            && network
+                .void_around(*parent)
+                .is_some_and(|it| !known.contains(it))
+    };
+    let stored = Archive::parents_in(&config.data_dir.join(DOCUMENTS_FOLDER), network);
+    let Some((period, parent)) = stored.into_iter().find(is_left) else {
+        return Ok(());
+    };
+    let cause = format!(
+        "it voids period {parent} and not period {period}, whose list builds on that one. Have all operators stop, and run `lanternway network void` again with a later --last"
+    );
+    Err(FileError::new(&config.network, cause))
 }
 
 /// Stores those of the network file that it runs by, which has passed the [`check`].

@@ -4,13 +4,10 @@ mod shared;
 mod splits;
 mod votes;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-};
+use std::{collections::BTreeMap, fmt};
 
 use clap::Args;
-use lanternway_format::{Period, PublicKey, Span, VoidPeriods, Word};
+use lanternway_format::{Period, PublicKey, Span, Word};
 use lanternway_monitor::{
     Alert, Level, NoPass, Peer, Proof, Reboot, Round, SittingOut, Status, Survey,
 };
@@ -70,9 +67,8 @@ struct Answer<'a> {
 pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     let accounts = Accounts::gather(&options.servers).await?;
     let (source, agreed) = accounts.most_agreed();
-    let void =
-        |periods: &[VoidPeriods]| BTreeSet::from_iter(periods.iter().map(|it| (it.first, it.last)));
-    let own_void = void(&agreed.trust.network().file().void);
+    // Authorities sign the tables as they stand, so a repeated one counts, and so does their order.
+    let own_void = &agreed.trust.network().file().void;
     let answers = accounts.0.iter().map(|(server, answer)| {
         let status = answer.as_ref().ok().map(|account| &account.status);
         let alerts = status.iter().flat_map(|status| &status.alerts);
@@ -87,7 +83,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             reboot_advice: status.map(Status::reboot_advice),
             reboot_check: status.map(|it| NoPass::word(it.may_reboot().as_ref().err())),
             used_through: status.map(|status| status.used_through),
-            has_other_void_periods: status.is_some_and(|status| void(&status.void) != own_void),
+            has_other_void_periods: status.is_some_and(|status| status.void != *own_void),
             alerts: alerts.filter(|it| it.own && !it.is_accusation()).collect(),
         }
     });

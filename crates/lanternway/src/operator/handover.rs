@@ -31,7 +31,7 @@ use crate::{inspect::newest_of_committee, new_files::check_absent};
 use wording::{check_preface, describe, preface, terms};
 
 /// How long `install` waits for the newest document. Three downloads of it may share the operator's link.
-const PATIENCE: Duration = Duration::from_secs(45);
+pub(super) const PATIENCE: Duration = Duration::from_secs(45);
 
 /// How often it asks for the document of a round that is still open.
 const PAUSE: Duration = Duration::from_millis(250);

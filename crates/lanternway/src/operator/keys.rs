@@ -4,7 +4,7 @@ use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::{Args, Subcommand};
 use lanternway_files::create_private_dir;
 use lanternway_files::keyring::{CACHE_IDENTITY_FILE, CertificateFile, Keyring};
@@ -192,8 +192,12 @@ impl Init {
             peer: self.peer.to_string(),
         };
         Committee::found(vec![member.clone()], 1, 0)?;
-        check_absent(identity_file)?;
-        check_absent(&public_file)?;
+        check_absent(identity_file).map_err(|error| {
+            anyhow!("{error}. If an earlier try was cut short, `keys rotate` makes the signing key that it lacks")
+        })?;
+        check_absent(&public_file).map_err(|error| {
+            anyhow!("{error}. If an earlier try was cut short before it made an identity key, delete this file")
+        })?;
         ensure!(
             Keyring::new(keys).find_signer()?.is_none(),
             "{}: holds a signing key already",
@@ -340,9 +344,15 @@ impl Renew {
         );
         if let Some((network, document)) = self.network.clone().zip(self.document.clone()) {
             let (trust, document) = Current { network, document }.load_with_document()?;
+            // The new key is dated by this clock, and it will be the only one that counts.
+            let (now, then) = (system_time(), document.body().valid_after);
+            ensure!(
+                !revoke || now.since(then).max(then.since(now)) <= KeyCertificate::BACKDATING,
+                "nothing was revoked: this machine's clock reads {now} and the document is of {then}, which is over a day apart. Set the clock, or fetch a current document"
+            );
             let expiry = trust.network().schedule().usable_until(document.period());
             ensure!(
-                !is_blind || system_time() <= expiry,
+                !is_blind || now <= expiry,
                 "{unknown}, and by its clock the document expired at {expiry}. Fetch a current one"
             );
             let seat = (trust.committee().seat_of(identity))

@@ -1,6 +1,6 @@
 //! `lanternway merge-order`: the operators' identity keys set the version of the merge's rules.
 //!
-//! None of these commands opens a connection, so all of them work offline.
+//! All of these commands work offline, and only `install` tries a connection.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -12,12 +12,15 @@ use lanternway_files::keyring::Keyring;
 use lanternway_files::merge_order;
 use lanternway_format::{LeanDocument, MergeOrder, OrderError, Period, Trust};
 use lanternway_merge::{Merges, plan_after};
+use lanternway_monitor::{Check, NoPass};
 use lanternway_net::system_time;
-use serde_json::json;
+use serde_json::{Value, json};
+use tokio::time::timeout;
 
-use super::handover::Current;
+use super::handover::{Current, PATIENCE};
 use super::{consent::Consent, identity::Identity};
 use crate::{
+    inspect::newest_of_committee,
     new_files::check_absent,
     output::{Output, remark},
 };
@@ -79,12 +82,16 @@ pub enum Command {
     },
 }
 
-pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
+pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     let (Command::Draft { committee, .. }
     | Command::Approve { committee, .. }
     | Command::Install { committee, .. }) = &command;
-    let (trust, document) = committee.load_with_document()?;
+    let (mut trust, mut document) = committee.load_with_document()?;
     let is_final = matches!(command, Command::Install { .. });
+    let check = match is_final {
+        true => Some(bring_up_to_date(&mut trust, &mut document).await),
+        false => None,
+    };
     let (order, path) = match command {
         Command::Draft { merge, out, .. } => {
             check_absent(&out)?;
@@ -117,15 +124,39 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     };
     let needed = check_usable(&trust, &document, &order, is_final)?;
     merge_order::write(&path, trust.network(), &order)?;
-    describe(&trust, &order, needed, &path, output)
+    let (object, text) = describe(&trust, &order, needed, &path);
+    match check {
+        Some(check) => output.conclude(&object, text, check),
+        None => output.report(&object, text),
+    }
+}
+
+/// Another order or a move may have come since a document that is no longer in use.
+///
+/// A faulty version may have stopped publication, so no age refuses an order. Silence only leaves it unchecked.
+async fn bring_up_to_date(trust: &mut Trust, document: &mut LeanDocument) -> Check {
+    if system_time() < document.body().valid_until {
+        return Ok(());
+    }
+    let Ok(Ok(newest)) = timeout(PATIENCE, newest_of_committee(trust)).await else {
+        return Err(NoPass::NotChecked(format!(
+            "the order is installed, but the document is of period {}, and no authority said whether a later one rules the order out. Run this again once one answers",
+            document.period()
+        )));
+    };
+    if newest.period() > document.period() {
+        *document = newest.lean();
+        trust.learn(document);
+    }
+    Ok(())
 }
 
 fn draft(trust: &Trust, document: &LeanDocument, version: u32) -> MergeOrder {
     let schedule = trust.network().schedule();
     MergeOrder {
         version,
-        // From the document, not from this machine's clock, so that orders rank as they were made.
-        from: document.period().next(),
+        // It must pass every order that has been carried out. The document may be old, or the clock behind.
+        from: (document.period().max(schedule.round_at(system_time()))).next(),
         until: schedule.period_at(system_time() + LIFETIME),
         approvals: Vec::new(),
     }
@@ -263,13 +294,7 @@ fn terms(trust: &Trust, order: &MergeOrder) -> String {
     )
 }
 
-fn describe(
-    trust: &Trust,
-    order: &MergeOrder,
-    needed: usize,
-    path: &Path,
-    output: &Output,
-) -> anyhow::Result<()> {
+fn describe(trust: &Trust, order: &MergeOrder, needed: usize, path: &Path) -> (Value, String) {
     let committee = trust.committee();
     let approvers = order.approvals.iter();
     let approvers = approvers.filter_map(|(seat, _)| Some(committee.member(*seat)?.name.as_str()));
@@ -291,5 +316,5 @@ fn describe(
         "approvals_needed": needed,
         "file": path,
     });
-    output.report(&object, text)
+    (object, text)
 }

@@ -45,7 +45,7 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         Command::RelayKeys(command) => relay_keys::run(command, output),
         Command::Network(command) => network::run(command, output),
         Command::Handover(command) => handover::run(command, output).await,
-        Command::MergeOrder(command) => merge_order::run(command, output),
+        Command::MergeOrder(command) => merge_order::run(command, output).await,
         Command::Found(options) => orders::found(&options, output),
         Command::GoOn(options) => orders::go_on(&options, output),
     }

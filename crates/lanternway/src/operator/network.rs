@@ -52,7 +52,7 @@ pub struct Void {
     /// The first period to declare void
     #[arg(long, value_name = "N")]
     first: u64,
-    /// The last
+    /// The last. With --rival-chain, the one in which all authorities stop; the next is void too, since its list is signed then
     #[arg(long, value_name = "N")]
     last: u64,
     /// The periods are past, and hold a rival chain that has stopped publication. All their lists are given up
@@ -247,9 +247,19 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
 impl Void {
     fn run(self) -> anyhow::Result<Network> {
         check_absent(&self.out)?;
-        let mut file = lanternway_files::read_network(&self.file)?.file().clone();
-        let (first, last) = (Period(self.first), Period(self.last));
+        let before = lanternway_files::read_network(&self.file)?;
+        anyhow::ensure!(self.first <= self.last, "--last is before --first");
+        // Each list is signed in the period before its own, and one that builds on a void list must be void.
+        let last = Period(self.last.saturating_add(self.rival_chain.into()));
+        let first = Period(self.first);
         let void = VoidPeriods { first, last };
+        // A second table would change the fingerprint, and what hand-overs sign.
+        anyhow::ensure!(
+            before.lacks_void(&[void]).is_some(),
+            "{} declares periods {first} to {last} void already, so it is the file to use",
+            self.file.display()
+        );
+        let mut file = before.file().clone();
         file.void.push(void);
         let network = Network::new(file)?;
         let schedule = network.schedule();

@@ -312,8 +312,38 @@ fn a_revocation_that_knows_no_earlier_key_takes_a_current_document() {
     write_document_ahead(dir, -5, |_| {});
     fail(dir, &revoke, 1, "the document expired");
     assert!(!dir.join("empty").exists());
+    write_document_ahead(dir, 26, |_| {});
+    fail(dir, &revoke, 1, "over a day apart");
     write_document_ahead(dir, 0, |_| {});
     succeed(dir, &revoke);
+}
+
+#[test]
+fn periods_are_voided_once_and_a_rival_chain_with_the_list_that_is_signed_in_the_last() {
+    let folder = tempdir().unwrap();
+    let dir = folder.path();
+    found(dir);
+    let void = |last: u64, more: &str| format!("network void --first 900000 --last {last} {more}");
+    succeed(dir, &void(900_001, "--rival-chain --out once network.toml"));
+    let network = lanternway_files::read_network(&dir.join("once")).unwrap();
+    assert_eq!(network.file().void[0].last.0, 900_002);
+    for again in [void(900_001, "--rival-chain"), void(900_000, "")] {
+        fail(dir, &format!("{again} --out twice once"), 1, "void already");
+    }
+    succeed(dir, &void(900_003, "--out longer once"));
+}
+
+#[test]
+fn a_second_try_at_founding_says_how_to_finish_the_first() {
+    let folder = tempdir().unwrap();
+    let dir = folder.path();
+    let made = succeed(dir, &init("a"));
+    fs::remove_file(dir.join(made["signing_file"].as_str().unwrap())).unwrap();
+    fail(dir, &init("a"), 1, "`keys rotate`");
+    succeed(
+        dir,
+        "keys rotate --identity a/offline/identity.key --keys a/keys",
+    );
 }
 
 #[test]

@@ -51,7 +51,7 @@ pub fn write_document(dir: &Path, edit: impl FnOnce(&mut Body)) {
 }
 
 /// No later one can exist yet, so `install` asks no server.
-fn write_newest(dir: &Path, edit: impl FnOnce(&mut Body)) {
+pub fn write_newest(dir: &Path, edit: impl FnOnce(&mut Body)) {
     write_document_ahead(dir, 1, edit);
 }
 

@@ -8,7 +8,7 @@ use lanternway_format::{MergePlan, Period, Seat, testing};
 use tempfile::{TempDir, tempdir};
 
 use crate::founding::{NAMES, found};
-use crate::handover::{CURRENT, write_document};
+use crate::handover::{CURRENT, write_document, write_document_ahead, write_newest};
 use crate::support::{fail, succeed};
 
 fn founded() -> TempDir {
@@ -20,7 +20,7 @@ fn founded() -> TempDir {
 
 /// Writes the document of a network that has moved from one version to another.
 fn write_move(dir: &Path, before: u32, next: u32) {
-    write_document(dir, |body| {
+    write_newest(dir, |body| {
         body.merge_version = next;
         body.merge_plan = Some(MergePlan {
             next,
@@ -74,6 +74,18 @@ fn an_earlier_order_does_not_replace_a_later_one() {
     let before = installed();
     fail(dir, &earlier, 1, "holds a later order");
     assert_eq!(installed(), before);
+}
+
+#[test]
+fn an_order_that_is_drafted_on_an_old_document_passes_all_that_can_have_been_carried_out() {
+    let folder = founded();
+    let dir = folder.path();
+    let old = write_document_ahead(dir, -5, |body| body.merge_version = 7).period();
+    let order = succeed(
+        dir,
+        &format!("merge-order draft {CURRENT} --merge 8 --out order"),
+    );
+    assert!(order["from"].as_u64() > Some(old.0 + 5));
 }
 
 #[test]

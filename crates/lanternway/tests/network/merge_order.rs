@@ -1,6 +1,6 @@
 //! Operators order a merge version with the shipped commands.
 
-use crate::net::Net;
+use crate::net::{Net, sleep_until};
 use crate::support::{fail, succeed};
 
 const CURRENT: &str = "--network network.toml --document document";
@@ -41,6 +41,9 @@ fn six_approvals_order_a_merge_version_once() {
         document.body().merge_plan.is_some()
     });
     assert_eq!(after.body().merge_plan.unwrap().ordered_from.0, from);
+    // The authorities tell what the old document can't.
+    sleep_until(after.body().valid_until);
+    fail(dir, &install(&approvals), 1, "carried out already");
     std::fs::write(dir.join("document"), after.text()).unwrap();
     fail(dir, &install(&approvals), 1, "carried out already");
 

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use lanternway_format::{Body, Document, Purpose, Seat, Signer, Trust, UnverifiedDocument};
+use lanternway_format::{
+    Body, Document, Purpose, Seat, Signer, Trust, UnverifiedDocument, VoidPeriods,
+};
 use lanternway_net::Clock;
 use lanternway_server::Archive;
 
@@ -27,6 +29,21 @@ fn rival(net: &Net, parent: &Document, keys: &[Signer]) -> Document {
     let sign = |seat: u8| keys[usize::from(seat)].endorse(Seat(seat), &statement);
     let signed = unsigned.with_signatures([0, 4, 5, 6, 7, 8].map(sign).into());
     Trust::new(network.clone()).verify(signed).unwrap()
+}
+
+/// The first authority holds a child of this document.
+fn check_that_a_short_voiding_is_refused(net: &Net, parent: &Document) {
+    let (mut file, period) = (net.testnet.network().file().clone(), parent.period());
+    file.void.push(VoidPeriods {
+        first: period,
+        last: period,
+    });
+    fs::write(net.testnet.network_file(), file.to_toml()).unwrap();
+    let start = format!(
+        "authority --config {}",
+        net.authorities[0].config_file().display()
+    );
+    fail(net.dir(), &start, 1, "whose list builds on that one");
 }
 
 /// Follows "Two chains" in `docs/operating.md`.
@@ -75,6 +92,7 @@ fn the_runbook_ends_a_rival_chain() {
     fail(net.dir(), &void, 1, "isn't in the future");
     succeed(net.dir(), &format!("{void} --rival-chain"));
     net.cluster.kill(&nodes);
+    check_that_a_short_voiding_is_refused(&net, &fork);
     fs::rename(net.dir().join("new.toml"), net.testnet.network_file()).unwrap();
     net.cluster.start(&nodes).unwrap();
     let after = net.await_document(&cache, "a document", |_| true);

@@ -114,6 +114,11 @@ impl Archive {
         Disk::check(folder, network)
     }
 
+    /// The period of each document in `folder`, with its parent's. It changes nothing.
+    pub fn parents_in(folder: &Path, network: &Network) -> Vec<(Period, Period)> {
+        Disk::parents(folder, network)
+    }
+
     /// Opens it without a thread, for a simulation. Replies are built only when the worker is called.
     pub fn open_stepped(
         folder: &Path,

@@ -67,6 +67,13 @@ impl Disk {
         faults.find(|it| !is_passing(it)).map_or(Ok(()), Err)
     }
 
+    /// Each readable document's period, with its parent's, which is 0 for the first.
+    pub(super) fn parents(folder: &Path, network: &Network) -> Vec<(Period, Period)> {
+        let disk = Self::at(folder, network);
+        let link = |period| Some((period, disk.read_header(&disk.path(period)).ok()?.parent));
+        Vec::from_iter(disk.paths().filter_map(|path| link(period_of(&path)?)))
+    }
+
     /// Also finds the stored periods. Damaged and void files are set aside.
     pub(super) fn open(folder: &Path, network: &Network) -> Result<(Self, Found), ArchiveError> {
         let disk = Self::at(folder, network);
