@@ -150,7 +150,7 @@ impl Alerts {
                 ),
                 crate::record::BANDWIDTH_FILE if !has_measurements => (
                     Level::Warning,
-                    "it has no usable bandwidth file, so it takes relays at their own word".into(),
+                    "it has no usable bandwidth file, so it takes relays at their own word unless scanners gave them their weight".into(),
                 ),
                 _ => (Level::Warning, format!("trouble with its {part}")),
             };

@@ -13,7 +13,7 @@ use tracing::warn;
 use super::errand::{Reader, UNENDED};
 
 const UNMEASURED: &str =
-    "this authority votes as one without a scanner, and takes relays at their own word";
+    "this authority takes relays at their own word, unless scanners gave them their weight";
 
 /// The last good measurements. They outlast a file that is missing, unreadable or refused, so that
 /// replacing it in two steps moves no weight.

@@ -15,7 +15,7 @@ fn six_approvals_order_a_merge_version_once() {
     let draft = |merge| format!("merge-order draft {CURRENT} --merge {merge} --out draft");
     fail(dir, &draft(99), 1, "can't run merge version 99");
     fail(dir, &draft(2), 1, "can't run merge version 2");
-    let from = succeed(dir, &draft(7))["from"].as_u64().unwrap();
+    let from = succeed(dir, &draft(8))["from"].as_u64().unwrap();
 
     let approve = |node: &lanternway_testnet::Node| {
         let (identity, out) = (node.identity_file(), format!("{}.approval", node.name));
