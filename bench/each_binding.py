@@ -35,7 +35,10 @@ def milliseconds(program: Popen[str], line: str) -> float:
 def measure(stack: ExitStack, origin: Origin, periods: int) -> None:
     commands = {
         "Rust": [f"{PROGRAMS}/examples/timed"],
-        "C": [f"{PROGRAMS}/timed", json.dumps({"network": origin.network.read_text(), "dormant": True})],
+        "C": [
+            f"{PROGRAMS}/timed",
+            json.dumps({"network": origin.network.read_text(), "state_dir": None, "dormant": True}),
+        ],
         "Python": [sys.executable, f"{sys.path[0]}/bindings/timed.py"],
         "Kotlin": ["java", "--enable-native-access=ALL-UNNAMED", "TimedKt"],
     }
@@ -48,7 +51,7 @@ def measure(stack: ExitStack, origin: Origin, periods: int) -> None:
     for turn in range(1 + periods):
         origin.next_period()
         # This also has the server encode its snapshot, which the first program would otherwise wait for.
-        with lanternway.Client(origin.network, dormant=True) as client:
+        with lanternway.Client(origin.network, state_dir=None, dormant=True) as client:
             client.refresh()
             relays = client.relays()
         # A path and a look-up are done a thousand times.

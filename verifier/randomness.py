@@ -40,7 +40,7 @@ def check_opening(context: bytes, key: bytes, locked: bytes, opening: list[bytes
 
 
 def check_random(document: str, annex: str, parent: str, parent_annex: str, liars: int) -> bool:
-    """Whether the value was drawn from the parent's pot. Raises ValueError if its line is false."""
+    """Whether the value was first drawn from the parent's pot here. Raises ValueError if its line is false."""
     if not values("random", document):
         return False
     network = bytes.fromhex(values("network", document)[0])
@@ -65,4 +65,7 @@ def check_random(document: str, annex: str, parent: str, parent_annex: str, liar
     opened = parent_period if openings else (values("random", parent) or ["0"])[0].split(" ")[0]
     if values("random", document) != [f"{opened} {spell(value)}"]:
         raise ValueError("false random line")
-    return bool(openings)
+    is_first_after_voiding = any(
+        run.split(" ")[2:3] == values("height", document) for run in values("voided", document)
+    )
+    return bool(openings) and int(parent_period) + 1 == period and not is_first_after_voiding

@@ -4,7 +4,7 @@ import kotlinx.coroutines.runBlocking
 import lanternway.*
 
 fun main() = runBlocking {
-    val options = Options(java.io.File("network.toml").readText(), dormant = true)
+    val options = Options(java.io.File("network.toml").readText(), stateDir = null, dormant = true)
     var client = Client(options)
     for (line in generateSequence(::readLine)) {
         when (line) {

@@ -4,10 +4,10 @@ import sys
 
 import lanternway  # type: ignore[import-not-found, unused-ignore]
 
-client = lanternway.Client("network.toml", dormant=True)
+client = lanternway.Client("network.toml", state_dir=None, dormant=True)
 for line in map(str.strip, sys.stdin):
     if line == "cold":
-        client = lanternway.Client("network.toml", dormant=True)
+        client = lanternway.Client("network.toml", state_dir=None, dormant=True)
         client.refresh()
         client.path(443)
     elif line == "refresh":

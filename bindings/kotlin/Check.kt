@@ -9,13 +9,13 @@ inline fun <reified T : Failure> fails(words: String, call: () -> Unit) {
 }
 
 suspend fun awaitForEver() =
-    Client(Options(java.io.File("network.toml").readText(), dormant = true)).listAfter(0u)
+    Client(Options(java.io.File("network.toml").readText(), stateDir = null, dormant = true)).listAfter(0u)
 
 fun blockedSignals() = java.io.File("/proc/thread-self/status").readLines().single { it.startsWith("SigBlk") }
 
 fun main() = runBlocking {
-    fails<Failure.Input>("line 1") { Client(Options("format = ")) }
-    Client(Options(java.io.File("network.toml").readText())).let { client ->
+    fails<Failure.Input>("line 1") { Client(Options("format = ", stateDir = null)) }
+    Client(Options(java.io.File("network.toml").readText(), stateDir = null)).let { client ->
         val pending = launch(start = CoroutineStart.UNDISPATCHED) {
             fails<Failure.Library>("closed") { withTimeout(20_000) { client.listAfter(UInt.MAX_VALUE.toULong()) } }
         }
@@ -25,7 +25,7 @@ fun main() = runBlocking {
     val alone = launch(start = CoroutineStart.UNDISPATCHED) { awaitForEver() }
     repeat(5) { System.gc().also { delay(50) } }
     alone.cancelAndJoin()
-    val options = Options(java.io.File("network.toml").readText(), dormant = true, wholeLists = true)
+    val options = Options(java.io.File("network.toml").readText(), stateDir = null, dormant = true, wholeLists = true)
     Client(options.copy(acceptsUndrawnRandom = true)).use { client ->
         fails<Failure.NoList>("no valid document") { client.path(Route(443u)) }
         check(withTimeoutOrNull(10) { client.listAfter(0u) } == null)

@@ -6,6 +6,7 @@ import os
 import pathlib
 import time
 from collections.abc import Iterable
+from types import EllipsisType
 from typing import Any, Literal, Self, cast
 
 from ._calls import Handle, answer, encode, library, sized, take, text, whole
@@ -42,7 +43,7 @@ class Client:
         network_file: str | os.PathLike[str] | None = None,
         *,
         network: str | None = None,
-        state_dir: str | os.PathLike[str] | None = None,
+        state_dir: str | os.PathLike[str] | None | EllipsisType = ...,
         proxy: str | None = None,
         only_from: Iterable[str] | None = None,
         mirrors: Iterable[str] = (),
@@ -57,7 +58,7 @@ class Client:
     ) -> None:
         """Takes the network file's path, or its text as `network`. It doesn't wait for a list.
 
-        state_dir: where the guards and lists are kept. Without it, each start draws new guards.
+        state_dir: where the guards and lists are kept. It must be given. With None, each start draws new guards.
         proxy: socks5h://USER:PASSWORD@HOST:PORT.
         only_from: the URLs of servers and mirrors to ask, and no others but the app's mirrors.
         mirrors, first_choice: the URLs of mirrors, or that of a cache, to ask first.
@@ -75,6 +76,10 @@ class Client:
                 network = pathlib.Path(network_file).read_text(encoding="utf-8")
             except UnicodeDecodeError as cause:
                 raise InputError(f"{network_file} is not UTF-8 text") from cause
+        if state_dir is ...:
+            raise InputError(
+                "give state_dir, a folder in which the guards outlast a restart, or None to draw new ones each time"
+            )
         self._handle: Handle | None = Handle(
             network=network,
             state_dir=None if state_dir is None else _folder(state_dir),
@@ -120,6 +125,8 @@ class Client:
 
     def list_after(self, period: int = 0, timeout: float | None = None) -> Status:
         """Waits until a list of a later period is in use."""
+        if ((status := self.status()).period or 0) > whole(period):
+            return status
         return _status(self._finish(library.lanternway_list_after(self._open, whole(period)), timeout))
 
     def status(self) -> Status:
@@ -143,7 +150,7 @@ class Client:
         stable: use only relays that stay up for long.
         exit_family: the destination's kind of address, if it has only one.
         requiring, exit_requiring: the capabilities that every hop, or the exit, must announce.
-        avoiding: the ids of guards that the app has failed to reach.
+        avoiding: the ids or addresses of guards that the app has failed to reach.
         from_guard: the id or first address of a guard that the app keeps by itself.
         wishes: what the user asks of the relays.
         """
@@ -155,7 +162,7 @@ class Client:
             exit_requiring=_names(exit_requiring),
             avoiding=_names(avoiding),
             from_guard=from_guard,
-            wishes=wishes and vars(wishes),
+            wishes=_fields(wishes),
         )
         return Path(**answer(library.lanternway_path_for(self._open, route), Hop))
 
@@ -168,9 +175,7 @@ class Client:
         wishes: Wishes | None = None,
     ) -> Hop:
         """One hop, unrelated to the relays with these ids or first addresses. An exit needs the `port`."""
-        choice = encode(
-            position=position, port=port, apart_from=_names(apart_from), wishes=wishes and vars(wishes)
-        )
+        choice = encode(position=position, port=port, apart_from=_names(apart_from), wishes=_fields(wishes))
         return cast(Hop, answer(library.lanternway_choose(self._open, choice), Hop))
 
     def keys(self, hop: Hop, proof: bytes = b"") -> Keys:
@@ -290,6 +295,13 @@ def _folder(path: str | os.PathLike[str]) -> str:
         return os.fspath(path).encode().decode()
     except UnicodeError as cause:
         raise InputError(f"the name of state_dir is not UTF-8: {path!r}") from cause
+
+
+def _fields(wishes: object) -> dict[str, object] | None:
+    """Any other object may keep a wish where `vars` doesn't look."""
+    if wishes is not None and not isinstance(wishes, Wishes):
+        raise InputError(f"wishes must be a lanternway.Wishes, and not a {type(wishes).__name__}")
+    return None if wishes is None else {name: getattr(wishes, name) for name in vars(wishes)}
 
 
 def _names(names: Iterable[str]) -> list[str]:

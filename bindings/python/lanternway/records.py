@@ -119,7 +119,7 @@ class Details:
 
 @dataclass(slots=True)
 class SharedRandom:
-    """The value of the list of this period. Unless it was `drawn`, it could be known a period ahead."""
+    """The value of the list of this period. Unless it was `drawn`, it may have been known or steered."""
 
     period: int
     value: str

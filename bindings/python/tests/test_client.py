@@ -28,7 +28,7 @@ PATIENCE = 60
 @pytest.fixture(scope="module")
 def client() -> Iterator[Client]:
     """One whose list has the real relay."""
-    with Client(NETWORK) as client:
+    with Client(NETWORK, state_dir=None) as client:
         period = 0
         for _ in range(30):
             period = client.list_after(period, PATIENCE).period or 0
@@ -119,7 +119,7 @@ def test_a_proxy_gets_guards_only_for_the_clients_own_request_once_the_list_has_
     client: Client, silent: socket.socket
 ) -> None:
     server = tomllib.loads(Path(NETWORK).read_text())["authority"][0]["url"]
-    with Client(NETWORK, proxy=proxy_at(silent), only_from=server, dormant=True) as own:
+    with Client(NETWORK, state_dir=None, proxy=proxy_at(silent), only_from=server, dormant=True) as own:
         own.import_list(client.document().encode())
         first = own.guards()[0]
         own.set_clock_offset(86_400_000)
@@ -139,14 +139,14 @@ def test_a_proxy_gets_guards_only_for_the_clients_own_request_once_the_list_has_
 def test_the_annex_needs_whole_lists(client: Client) -> None:
     with pytest.raises(lanternway.NoAnnexError, match="whole_lists"):
         client.details()
-    with Client(NETWORK, whole_lists=True) as whole:
+    with Client(NETWORK, state_dir=None, whole_lists=True) as whole:
         whole.refresh(PATIENCE)
         assert "Capable" in [it.nickname for it in whole.details(PATIENCE)]
 
 
 def test_a_list_is_imported_only_as_it_was_signed_and_then_read(client: Client) -> None:
     text = client.document().encode()
-    with Client(NETWORK, dormant=True, accepts_undrawn_random=True) as own:
+    with Client(NETWORK, state_dir=None, dormant=True, accepts_undrawn_random=True) as own:
         with pytest.raises(InputError, match="the list is refused"):
             own.import_list(text.replace(b"flow.2", b"flow.3"))
         assert [own.import_list(text), own.import_list(text)] == [True, False]
@@ -172,7 +172,9 @@ def test_a_mirror_is_reached_by_https_under_the_apps_own_root(client: Client) ->
     Thread(target=server.serve_forever, daemon=True).start()
     origin = f"https://127.0.0.1:{server.server_port}"
     for sources in f"{origin}/wrong/", ():
-        with Client(NETWORK, only_from=sources, tls_roots=Path("site.pem").read_text(), dormant=True) as own:
+        with Client(
+            NETWORK, state_dir=None, only_from=sources, tls_roots=Path("site.pem").read_text(), dormant=True
+        ) as own:
             with pytest.raises(NoListError):
                 own.refresh(PATIENCE)
             own.set_mirrors([f"{origin}/site/"])
@@ -181,9 +183,9 @@ def test_a_mirror_is_reached_by_https_under_the_apps_own_root(client: Client) ->
 
 def test_bad_input_is_named(client: Client) -> None:
     with pytest.raises(InputError, match="line 1"):
-        Client(network="format = ")
+        Client(network="format = ", state_dir=None)
     with pytest.raises(InputError, match="SOCKS5"):
-        Client(NETWORK, proxy="http://127.0.0.1:1")
+        Client(NETWORK, state_dir=None, proxy="http://127.0.0.1:1")
     with pytest.raises(InputError, match="state_dir is not UTF-8"):
         Client(NETWORK, state_dir=os.fsdecode(b"caf\xe9"))
     for port in 0, -1, 65536 + 443:
@@ -199,7 +201,7 @@ def test_ctrl_c_ends_a_long_call(silent: socket.socket) -> None:
     script = f"""
 import lanternway, signal
 signal.signal(signal.SIGINT, signal.default_int_handler)
-client = lanternway.Client({NETWORK!r}, proxy={proxy_at(silent)!r})
+client = lanternway.Client({NETWORK!r}, state_dir=None, proxy={proxy_at(silent)!r})
 client.list_after()"""
     child = subprocess.Popen([sys.executable, "-c", script], stderr=subprocess.PIPE, text=True)
     try:
@@ -214,7 +216,7 @@ def interrupt_under_asyncio(block: str, patience: float) -> None:
     script = f"""
 import asyncio, lanternway, signal
 signal.signal(signal.SIGINT, signal.default_int_handler)
-client = lanternway.Client({NETWORK!r}, dormant=True)
+client = lanternway.Client({NETWORK!r}, state_dir=None, dormant=True)
 def wait(loop):
     loop.call_soon_threadsafe(signal.raise_signal, signal.SIGINT)
     client.list_after()
@@ -236,7 +238,7 @@ def test_ctrl_c_ends_a_call_whose_client_outlives_its_coroutine() -> None:
 
 
 def test_a_timeout_or_another_threads_close_ends_a_long_call(silent: socket.socket) -> None:
-    own = Client(NETWORK, proxy=proxy_at(silent), dormant=True)
+    own = Client(NETWORK, state_dir=None, proxy=proxy_at(silent), dormant=True)
     with ThreadPoolExecutor() as pool:
         refresh = pool.submit(own.refresh, PATIENCE)
         with silent.accept()[0]:
@@ -254,3 +256,29 @@ def test_a_forked_child_is_told_to_open_its_own(client: Client) -> None:
         finally:
             os._exit("before a fork" not in str(sys.exc_info()[1]))
     assert os.waitpid(child, 0)[1] == 0
+
+
+def test_a_folder_is_given_or_declined_and_no_option_is_dropped() -> None:
+    with pytest.raises(lanternway.InputError, match="give state_dir"):
+        Client(NETWORK)
+    with pytest.raises(lanternway.InputError, match="first_choice"):
+        Client(NETWORK, state_dir=None, only_from=[], first_choice="127.0.0.1:1")
+
+
+def test_wishes_of_another_class_are_refused(client: Client) -> None:
+    class Settings:
+        distinct_as = True
+
+    with pytest.raises(lanternway.InputError, match="not a Settings"):
+        client.path(443, wishes=Settings())  # type: ignore[arg-type]
+
+
+def test_a_call_without_a_list_says_why_the_last_download_failed() -> None:
+    with Client(NETWORK, state_dir=None, only_from="127.0.0.1:1", dormant=True) as own:
+        own.refresh_within(PATIENCE)
+        with pytest.raises(NoListError, match=r"127\.0\.0\.1:1"):
+            own.path(443)
+
+
+def test_a_list_in_use_needs_no_wait(client: Client) -> None:
+    assert all(client.list_after(timeout=0).period for _ in range(50))

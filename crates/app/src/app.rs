@@ -41,8 +41,12 @@ impl App {
         let network: Network = options.network.parse().map_err(Failure::input)?;
         let reach = options.reach.unwrap_or_default().checked()?;
         let mut builder = Client::builder(network).reach(reach);
-        if let Some(folder) = options.state_dir {
-            builder = builder.state_dir(folder);
+        builder = match options.state_dir {
+            Some(folder) => builder.state_dir(folder),
+            None => builder.in_memory(),
+        };
+        if options.only.is_some() && options.only_from.is_some() {
+            return Err(Failure::input("give `only` or `only_from`, and not both"));
         }
         if let Some(proxy) = options.proxy {
             builder = through(&proxy, builder)?;
@@ -76,6 +80,7 @@ impl App {
                 let Timestamp(now_ms) = lanternway_net::system_time();
                 Timestamp(now_ms.saturating_add_signed(offset.load(Relaxed)))
             });
+        builder.check().map_err(Failure::input)?;
         let client = adapt(builder).build().map_err(Failure::storage)?;
         client.set_dormant(options.dormant);
         Ok(Self {
@@ -218,6 +223,18 @@ impl App {
             error: outcome.as_ref().err().map(ToString::to_string),
             clock: offset_ms.map(|offset_ms| WrongClock { offset_ms, settled }),
         };
+    }
+
+    /// The list in use. If there is none, the last download's error says why.
+    pub(crate) fn directory(&self) -> Result<client::Directory> {
+        self.client
+            .directory()
+            .map_err(|held| match &self.news().error {
+                Some(cause) => {
+                    Failure::NoList(format!("{held}; the last download failed: {cause}"))
+                }
+                None => held.into(),
+            })
     }
 
     pub(crate) fn news(&self) -> MutexGuard<'_, News> {

@@ -12,18 +12,18 @@ use crate::{App, Details, Failure, Relay, Result, SharedRandom};
 impl App {
     /// The network's parameters, by name. None is zero.
     pub fn params(&self) -> Result<HashMap<String, u32>> {
-        Ok(by_name(&self.client.directory()?.document()?.body().params))
+        Ok(by_name(&self.directory()?.document()?.body().params))
     }
 
     /// Those that may be zero or negative. They have nothing to do with any of the same name above.
     pub fn int_params(&self) -> Result<HashMap<String, i32>> {
-        let directory = self.client.directory()?;
+        let directory = self.directory()?;
         Ok(by_name(&directory.document()?.body().int_params))
     }
 
     /// The three guards that the client prefers among those that it can use, the best first.
     pub fn guards(&self) -> Result<Vec<Relay>> {
-        let directory = self.client.directory()?;
+        let directory = self.directory()?;
         let guards = Vec::from_iter(directory.guards()?.map(describe));
         match guards
             .is_empty()
@@ -36,25 +36,25 @@ impl App {
 
     /// The relays that paths may use.
     pub fn relays(&self) -> Result<Vec<Relay>> {
-        Ok(self.client.directory()?.relays()?.map(describe).collect())
+        Ok(self.directory()?.relays()?.map(describe).collect())
     }
 
     /// The same for a serializer, which gets one record at a time. All at once would take several times the list's memory.
     pub fn relays_in_turn(&self) -> Result<impl Serialize + use<>> {
-        Ok(InTurn(self.client.directory()?))
+        Ok(InTurn(self.directory()?))
     }
 
     /// The one among them that has this id or first address.
     pub fn relay(&self, name: &str) -> Result<Option<Relay>> {
-        Ok(find(&self.client.directory()?, name)?.map(describe))
+        Ok(find(&self.directory()?, name)?.map(describe))
     }
 
     /// The list's shared random value.
     pub fn random(&self) -> Result<SharedRandom> {
-        let directory = self.client.directory()?;
+        let directory = self.directory()?;
         Ok(SharedRandom {
             period: directory.period().0,
-            value: directory.random()?.value.to_string(),
+            value: directory.random_even_if_undrawn()?.value.to_string(),
             drawn: directory.is_random_drawn(),
         })
     }
@@ -62,7 +62,7 @@ impl App {
     /// Up to `count` relays that are responsible for `key` by that value, the first choice first.
     /// It fails if the value wasn't drawn, unless the options accept that.
     pub fn responsible_for(&self, key: &[u8], count: u32) -> Result<Vec<Relay>> {
-        let directory = self.client.directory()?;
+        let directory = self.directory()?;
         let relays = match self.accepts_undrawn_random {
             true => directory.responsible_even_if_undrawn(key, count as usize)?,
             false => directory.responsible_for(key, count as usize)?,
@@ -72,7 +72,7 @@ impl App {
 
     /// Fetches the annex, which has each relay's nickname. A client that holds only the map can't.
     pub async fn details(&self) -> Result<Vec<Details>> {
-        let directory = self.client.directory()?;
+        let directory = self.directory()?;
         let whole = self.client.with_annex(&directory, None).await;
         let whole = whole.map_err(|cause| Failure::NoAnnex(cause.to_string()))?;
         let details = whole.body().relays().map(|relay| Details {
@@ -87,7 +87,7 @@ impl App {
 
     /// The list's signed text. In a client that holds only the map it is the map's, which has the same header.
     pub fn document(&self) -> Result<String> {
-        Ok(text_of(self.client.directory()?.document()?))
+        Ok(text_of(self.directory()?.document()?))
     }
 
     /// The signed text of the list of this period among the status's splits.

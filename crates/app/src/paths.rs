@@ -1,5 +1,7 @@
 //! Choosing relays, and checking their keys.
 
+use std::net::SocketAddr;
+
 use lanternway_client::format::binary;
 use lanternway_client::{self as client, ChoiceError, LeanEntry, Target};
 
@@ -10,13 +12,17 @@ use crate::{App, Choice, Failure, Hop, Keys, Path, Position, Result, Route};
 impl App {
     /// A path from the first of the client's guards that fits `route`.
     pub fn path(&self, route: &Route) -> Result<Path> {
-        let mut unreachable = parse_each(&route.avoiding)?;
+        let is_address = |name: &String| name.parse::<SocketAddr>().is_ok();
+        let (addresses, ids): (Vec<_>, Vec<_>) =
+            route.avoiding.iter().cloned().partition(is_address);
+        let (addresses, mut unreachable) = (parse_each(&addresses)?, parse_each(&ids)?);
         let set_of = |names: &[String]| names.join(",").parse().map_err(Failure::input);
         let (of_all, of_exit) = (set_of(&route.requiring)?, set_of(&route.exit_requiring)?);
         let port = checked_port(route.port)?;
-        let directory = self.client.directory()?;
+        let directory = self.directory()?;
         translate(&directory, &mut unreachable)?;
         let wishes = self.wishes(&directory, route.wishes.as_ref())?;
+        let wishes = wishes.excluding_at(client::Position::Guard, addresses);
         let mut wanted = client::Route::to(port)
             .wishing(&wishes)
             .avoiding(&unreachable)
@@ -49,7 +55,7 @@ impl App {
                 port: checked_port(choice.port)?,
             },
         };
-        let directory = self.client.directory()?;
+        let directory = self.directory()?;
         // Only the list knows a relay's family, so nothing can be kept apart from one that has left it.
         let listed = |name: &String| {
             find(&directory, name)?

@@ -186,8 +186,8 @@ pub struct Details {
 pub struct SharedRandom {
     /// The period of the list that has it.
     pub period: u64,
-    /// 32 bytes, which are the same for every client and new in each list.
+    /// 32 bytes, which are the same for every client, and new if they were drawn.
     pub value: String,
-    /// Whether the authorities drew it together. If not, it could be known a period ahead.
+    /// Whether the authorities drew it together, in this round. If not, it may have been known or steered.
     pub drawn: bool,
 }

@@ -17,8 +17,7 @@ use crate::{Failure, Result};
 pub struct Options {
     /// The text of the network file.
     pub network: String,
-    /// A folder for the guards and the newest lists. Without one they are kept in memory.
-    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    /// A folder for the guards and the newest lists. Null keeps them in memory, so that each start draws new guards.
     pub state_dir: Option<String>,
     /// `socks5h://USER:PASSWORD@HOST:PORT`. Without one the client connects directly.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
@@ -36,7 +35,7 @@ pub struct Options {
     /// The certificates, in PEM, by which to recognise mirrors instead of the system's.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub tls_roots: Option<String>,
-    /// The URL of a cache to ask first, whether or not the list names it.
+    /// The URL of a cache to ask first, whether or not the list names it. It can't be used with `only` or `only_from`.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub first_choice: Option<String>,
     /// What the app can connect to. By default, everything.
@@ -101,7 +100,7 @@ pub struct Route {
     /// Those that the exit must.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub exit_requiring: Vec<String>,
-    /// The ids of guards that the app has failed to reach.
+    /// The ids or addresses of guards that the app has failed to reach.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub avoiding: Vec<String>,
     /// The id or first address of a guard that the app keeps by itself, in place of the client's.

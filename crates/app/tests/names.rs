@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanternway_app::{App, Options, Route, Wishes};
+use lanternway_app::{App, Failure, Options, Route, Wishes};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Flags, Period, Timestamp};
 
@@ -82,4 +82,30 @@ fn an_id_from_an_earlier_map_excludes_the_same_relay() {
         let exit = later.path(&route).unwrap().exit;
         assert!(earlier.relay(&exit.addresses[0]).unwrap().is_none());
     }
+}
+
+#[test]
+fn a_true_id_is_refused_where_the_list_is_a_map_and_an_address_is_avoided() {
+    let app = app_with(5..20);
+    let route = |avoiding: &str| Route {
+        port: 443,
+        avoiding: vec![avoiding.into()],
+        ..Route::default()
+    };
+    let id = testing::entry(5).id().to_string();
+    let from_guard = Route {
+        port: 443,
+        from_guard: Some(id.clone()),
+        ..Route::default()
+    };
+    for refusal in [
+        app.path(&route(&id)).err(),
+        app.path(&from_guard).err(),
+        app.relay(&id).err(),
+    ] {
+        assert!(matches!(refusal, Some(Failure::Input(why)) if why.contains("by its address")));
+    }
+    let guards = app.guards().unwrap();
+    let path = app.path(&route(&guards[0].addresses[0])).unwrap();
+    assert_eq!(path.guard.id, guards[1].id);
 }

@@ -4,7 +4,11 @@ use lanternway_client::{Client, Network, Via};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let open = || Client::builder(Network::load("network.toml".as_ref())?).build();
+    let open = || {
+        Client::builder(Network::load("network.toml".as_ref())?)
+            .in_memory()
+            .build()
+    };
     let mut client = open()?;
     for line in std::io::stdin().lines() {
         let line = line?;

@@ -19,11 +19,12 @@ use crate::{
 use lanternway_download::Policy;
 use lanternway_net::{Direct, Endpoint, Transport, system_time};
 
-/// The choices for a [`Client`]. By default it connects directly and keeps its state in memory.
+/// The choices for a [`Client`]. By default it connects directly. It needs a [`state_dir`](Self::state_dir).
 #[must_use]
 pub struct Builder {
     settings: Settings,
     state_dir: Option<PathBuf>,
+    is_in_memory: bool,
     holding: Option<LeanDocument>,
     reach: Reach,
 }
@@ -54,6 +55,7 @@ impl Builder {
         Self {
             settings,
             state_dir: None,
+            is_in_memory: false,
             holding: None,
             reach: Reach::default(),
         }
@@ -63,6 +65,13 @@ impl Builder {
     /// nobody new, and costs a delta or nothing.
     pub fn state_dir(mut self, folder: impl Into<PathBuf>) -> Self {
         self.state_dir = Some(folder.into());
+        self
+    }
+
+    /// Does without a folder, unless one is given. Each start then draws new guards, and each is another chance for an
+    /// attacker to be one. So it is only for a program that hides no user, such as a relay or a test.
+    pub fn in_memory(mut self) -> Self {
+        self.is_in_memory = true;
         self
     }
 
@@ -131,6 +140,7 @@ impl Builder {
     }
 
     /// Makes this cache the first directory guard, whether or not the list names it. That choice isn't stored.
+    /// A client that asks [only](Self::only_from) some sources has no guards, and refuses it.
     pub fn first_choice(mut self, cache: Endpoint) -> Self {
         self.settings.first = Some(cache);
         self
@@ -214,9 +224,27 @@ impl Builder {
         self
     }
 
+    /// Refuses choices that are missing, or that would be dropped. The error has the choice's name in place of a path.
+    #[doc(hidden)]
+    pub fn check(&self) -> Result<(), FileError> {
+        let refuse = |name: &str, cause| Err(FileError::new(name.as_ref(), cause));
+        if self.state_dir.is_none() && !self.is_in_memory {
+            let cure = "give a folder in which the guards outlast a restart, or call `in_memory` to draw new ones each time";
+            return refuse("state_dir", cure);
+        }
+        if self.settings.first.is_some() && self.settings.only.is_some() {
+            return refuse(
+                "first_choice",
+                "it can't be used with `only` or `only_from`",
+            );
+        }
+        Ok(())
+    }
+
     /// Makes the client. It reads and verifies the state folder, stores any guards that it draws, and
     /// connects to nothing. It fails if the reading takes over 20 s.
     pub fn build(self) -> Result<Client, FileError> {
+        self.check()?;
         let trust = Trust::new(self.settings.network.clone());
         let Settings { clock, spawn, .. } = &self.settings;
         let read = |folder| Found::in_time(folder, trust.clone(), clock.now(), *spawn);

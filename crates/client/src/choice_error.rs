@@ -19,9 +19,9 @@ pub enum ChoiceError {
         "none of this client's guards is running, within its reach and fit for this path, or all were passed over"
     )]
     NoGuard,
-    /// A wish names a relay by an id that this list can't have.
+    /// A relay is named by an id that this list can't have.
     #[error(
-        "a relay is excluded by an id of another kind than this list has, since a map has only stand-ins; exclude it by its address"
+        "a relay is named by an id of another kind than this list has, since a map has only stand-ins; name it by its address"
     )]
     OtherIds,
     /// A wish goes by countries, and the [`Geography`](crate::Geography) has none.
@@ -35,7 +35,7 @@ pub enum ChoiceError {
     NoRandomValue,
     /// The list's random value [wasn't drawn](crate::Directory::is_random_drawn).
     #[error(
-        "the authorities didn't draw this list's random value, so a lying one may have steered it; wait for a later list"
+        "the authorities didn't draw this list's random value afresh, so it may have been known or steered; wait for a later list"
     )]
     UndrawnValue,
 }

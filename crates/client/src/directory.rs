@@ -13,7 +13,7 @@ use crate::derived::Derived;
 use crate::path_guards::PathGuards;
 use crate::pins::Pins;
 use crate::time::Clock;
-use crate::{Hop, Reach};
+use crate::{ChoiceError, Hop, Reach};
 
 /// A verified list. Every use checks its age, so one that is kept too long refuses to serve.
 ///
@@ -68,8 +68,11 @@ impl Directory {
     }
 
     /// The relay with this id, if paths may use it. An identity key's is `key.id()`.
-    pub fn relay(&self, id: Fingerprint) -> Result<Option<&LeanEntry>, AgeError> {
+    ///
+    /// Where relays [prove their keys](Self::proves_keys), a true id gives [`ChoiceError::OtherIds`].
+    pub fn relay(&self, id: Fingerprint) -> Result<Option<&LeanEntry>, ChoiceError> {
         self.document()?;
+        self.check_id(id)?;
         Ok(self.choices().find(id).filter(is_usable_relay))
     }
 
@@ -77,6 +80,14 @@ impl Directory {
     pub fn relay_at(&self, address: SocketAddr) -> Result<Option<&LeanEntry>, AgeError> {
         self.document()?;
         Ok(self.listed_at(address))
+    }
+
+    /// Refuses an id that no relay of this list can have, which would name nothing without a word.
+    pub(crate) fn check_id(&self, id: Fingerprint) -> Result<(), ChoiceError> {
+        match id.is_stand_in() == self.map().is_some() {
+            true => Ok(()),
+            false => Err(ChoiceError::OtherIds),
+        }
     }
 
     /// The map, if relays prove their keys.

@@ -76,7 +76,7 @@ impl Client {
     }
 
     /// Stops [`follow`](Self::follow) from using the network, a download under way included, or
-    /// lets it catch up. The list that is held stays in use for as long as it may.
+    /// lets it catch up at once, even if it was awake. The list that is held stays in use for as long as it may.
     pub fn set_dormant(&self, dormant: bool) {
         self.0.dormant.send_replace(dormant);
         self.0.missed.notify_waiters();
@@ -166,6 +166,7 @@ impl Client {
                     () = self.pause(now, now + quiet) => {}
                 }
             };
+            let mut woken = self.0.dormant.subscribe();
             let set_back = self.sleep_while(|now| {
                 (self.disputed_expiry() <= disputed).then(|| now + schedule.length)
             });
@@ -173,6 +174,7 @@ impl Client {
                 biased;
                 () = watches.call() => {}
                 () = set_back => {}
+                _ = woken.changed() => (retries, cut_off_since) = (None, None),
                 () = self.0.new_sources.notified() => {}
                 _ = async { tokio::join!(biased; self.pause(now, retry), unmissed) } => {}
             }
@@ -214,8 +216,10 @@ impl Client {
             let retry = pacer.handle_miss(schedule, attempt, miss, now, has_list, fraction);
             let opens = Some(self.fetch_ahead_opens()).filter(|_| has_list);
             let end = opens.map_or(retry, |it| it.min(retry));
+            let mut woken = self.0.dormant.subscribe();
             tokio::select! {
                 biased;
+                _ = woken.changed() => pacer = Retries::default(),
                 () = self.0.new_sources.notified() => {}
                 _ = timeout(end.since(now), self.sleep_until(end)) => {}
             }

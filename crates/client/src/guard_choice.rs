@@ -198,7 +198,9 @@ mod tests {
             ..entry(number)
         };
         let document = test.sign(test.body(Period(1), None, (0..20).map(guard).collect()));
-        let client = Client::builder(test.network).clock(|| Timestamp::from_secs(60));
+        let client = Client::builder(test.network)
+            .in_memory()
+            .clock(|| Timestamp::from_secs(60));
         let directory = client
             .holding(document)
             .build()

@@ -132,6 +132,7 @@ impl Directory {
     /// A path from the first of the client's guards that fits `route`.
     pub fn path_for(&self, route: Route<'_>) -> Result<Path<'_>, ChoiceError> {
         self.granting(route.wishes, |wishes| {
+            (route.unreachable.iter()).try_for_each(|id| self.check_id(*id))?;
             let fits = |guard: &&LeanEntry| {
                 route.accepts(guard)
                     && !route.unreachable.contains(&guard.id)

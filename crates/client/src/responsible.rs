@@ -5,13 +5,21 @@ use lanternway_format::{LeanEntry, Random};
 use crate::{ChoiceError, Directory};
 
 impl Directory {
-    /// The list's shared random value, which is the same for every client and new in each list.
+    /// The list's shared random value, which is the same for every client, and new.
+    ///
+    /// It gives [`ChoiceError::UndrawnValue`] unless the value [was drawn](Self::is_random_drawn).
     pub fn random(&self) -> Result<Random, ChoiceError> {
+        let random = self.random_even_if_undrawn()?;
+        (self.is_random_drawn().then_some(random)).ok_or(ChoiceError::UndrawnValue)
+    }
+
+    /// The same, also if it may have been known or steered.
+    pub fn random_even_if_undrawn(&self) -> Result<Random, ChoiceError> {
         (self.document()?.body().random).ok_or(ChoiceError::NoRandomValue)
     }
 
-    /// Whether the authorities drew that value together. If not, as in a network's first three lists, it could be
-    /// known a period ahead, and a lying authority may have steered it.
+    /// Whether the authorities drew that value together, in this round. If not, as in a network's first three lists or
+    /// after a period without one, it could be known ahead, and a lying authority may have steered it.
     pub fn is_random_drawn(&self) -> bool {
         self.document.body().is_random_drawn()
     }
@@ -35,7 +43,7 @@ impl Directory {
         key: &[u8],
         count: usize,
     ) -> Result<Vec<&LeanEntry>, ChoiceError> {
-        let random = self.random()?;
+        let random = self.random_even_if_undrawn()?;
         let ranked = random.responsible(self.choices(), key);
         Ok(ranked.take(count).collect())
     }

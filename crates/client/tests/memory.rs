@@ -60,7 +60,9 @@ fn a_map_with_its_guards_and_paths_takes_under_half_of_what_a_lists_entries_do()
     let (test, snapshot) = (network(), encode_lean(None, &list(1).to_map().unwrap()));
     let peak = peak_bytes_a_relay(|| {
         let map = decode_held_within(None, &snapshot, usize::MAX).unwrap();
-        let builder = Client::builder(test.network.clone()).clock(genesis);
+        let builder = Client::builder(test.network.clone())
+            .in_memory()
+            .clock(genesis);
         let client = builder.holding(test.trust().verify(map).unwrap()).build();
         let directory = client.unwrap().directory().unwrap();
         for _ in 0..100 {

@@ -28,18 +28,18 @@ typedef struct lanternway_task lanternway_task;
 
 /* Starts a client, which keeps the list current on a thread of its own.
  *   network    the text of the network file
- *   state_dir  a folder for the guards and the newest lists, or NULL to keep them in memory
+ *   state_dir  a folder for the guards and the newest lists, or NULL to draw new guards at each start
  *   proxy      socks5h://USER:PASSWORD@HOST:PORT, or NULL to connect directly
  * On failure it returns NULL and, if error isn't NULL, stores the reason there. */
 lanternway_client *lanternway_open(const char *network, const char *state_dir, const char *proxy, char **error);
 
-/* The same. It gives an ANSWER, and stores the client, or NULL. options is JSON, and needs only network:
- *   network, state_dir, proxy  as above
+/* The same. It gives an ANSWER, and stores the client, or NULL. options is JSON, and needs network and state_dir:
+ *   network, state_dir, proxy  as above, with null for NULL
  *   only                       the URL of a server to ask, and no other
  *   only_from                  a list of the URLs of servers and mirrors to ask, and no others but `mirrors`, even if it is empty
  *   mirrors                    a list of the URLs of mirrors to ask first
  *   tls_roots                  the certificates, in PEM, to recognise mirrors by instead of the system's
- *   first_choice               the URL of a cache to ask first
+ *   first_choice               the URL of a cache to ask first; not with only or only_from
  *   reach                      such as {"family": "ipv6", "ports": [443]}; see lanternway_set_reach
  *   dormant                    true to fetch nothing until told to
  *   whole_lists                true to hold whole lists where relays prove their keys
@@ -64,7 +64,7 @@ char *lanternway_open_with(const char *options, lanternway_client **client);
 char *lanternway_wait(const lanternway_client *client, uint64_t after_period, uint32_t timeout_ms);
 
 /* Chooses a path to a destination port, from the first of the client's guards. unreachable is NULL,
- * or the ids of guards to pass over, with spaces between them.
+ * or the ids or addresses of guards to pass over, with spaces between them.
  * Gives JSON: either error, or guard, middle and exit, each with id, onion_key, addresses, period,
  * capabilities, needs_proof and target. If needs_proof is true, onion_key is null, and id is a stand-in
  * that is good only for unreachable, in that period. lanternway_keys then gives both. */
@@ -81,7 +81,7 @@ char *lanternway_path_with(const lanternway_client *client, const char *unreacha
  *   exit_family     "ipv4" or "ipv6", as above
  *   requiring       a list of the capabilities that every hop must announce
  *   exit_requiring  the same for the exit alone
- *   avoiding        a list of the ids of guards to pass over
+ *   avoiding        a list of the ids or addresses of guards to pass over
  *   from_guard      the id or first address of a guard that the program keeps by itself
  *   wishes          what the user asks of the relays, for which no new guard is drawn:
  *     excluding     a list of those that may be no hop, each an id, "192.0.2.1:9001", "192.0.2.0/24", a country
@@ -98,7 +98,7 @@ char *lanternway_choose(const lanternway_client *client, const char *choice);
 /* ANSWERs with the relays that paths may use: all, the three guards that the client prefers, and the one
  * with this id or first address, or null. Each has id, onion_key, addresses, flags, weight, version, policy,
  * family, capabilities and second_key. Where relays prove their keys, both keys are null, and id holds
- * only for this list. */
+ * only for this list. A true id is then an error of kind input, here and in a route. */
 char *lanternway_relays(const lanternway_client *client);
 char *lanternway_guards(const lanternway_client *client);
 char *lanternway_relay(const lanternway_client *client, const char *name);

@@ -45,9 +45,13 @@ pub extern "C" fn lanternway_open_with(
     answer(|| {
         let client = client.ok_or(Failure::input("the place for the client is NULL"))?;
         *client = null_mut();
-        *client = Box::into_raw(Box::new(Session::open(
-            options.json("the set of options")?,
-        )?));
+        let chosen = options.json("the set of options")?;
+        let given: serde_json::Value = options.json("the set of options")?;
+        if given.get("state_dir").is_none() {
+            let cure = "give `state_dir`, a folder in which the guards outlast a restart, or null to draw new ones each time";
+            return Err(Failure::input(cure));
+        }
+        *client = Box::into_raw(Box::new(Session::open(chosen)?));
         Ok(())
     })
 }

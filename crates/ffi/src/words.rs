@@ -11,6 +11,9 @@ pub(crate) fn route(unreachable: Option<&str>, port: u16, needs: Option<&str>) -
     for need in words(needs) {
         match (need, family(need)) {
             ("stable", _) => route.stable = true,
+            (_, Some(family)) if route.exit_family.is_some_and(|it| it != family) => {
+                Err(Failure::input("give ipv4 or ipv6, and not both"))?
+            }
             (_, Some(family)) => route.exit_family = Some(family),
             _ => Err(Failure::Input(format!(
                 "{need:?} is not stable, ipv4 or ipv6"

@@ -54,6 +54,8 @@ static void check_answers(const char *network) {
     while (*network) end += sprintf(end, "\\u%04x", *network++);
     strcpy(end, "\"}");
     lanternway_client *client = NULL;
+    assert(has(lanternway_open_with(options, &client), "give `state_dir`") && !client);
+    strcpy(end, "\",\"state_dir\":null}");
     assert(has(lanternway_open_with("{\"proxi\":\"\"}", &client), "unknown field `proxi`") && !client);
     assert(has(lanternway_open_with(options, NULL), "\"kind\":\"input\""));
     assert(has(lanternway_open_with(options, &client), "{\"ok\":null}"));

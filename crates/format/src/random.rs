@@ -59,8 +59,20 @@ impl Random {
 }
 
 impl<E> Body<E> {
-    /// Whether its random value comes from its parent's secret. If not, it follows from the parent's digest alone.
+    /// Whether nobody could know or steer its random value before this round.
+    ///
+    /// Any round on the same parent opens the same secret. So there must have been none: in a period between the two,
+    /// or in one that this list is the first to call void.
     pub fn is_random_drawn(&self) -> bool {
+        self.opens_pot()
+            && self
+                .parent
+                .is_some_and(|it| it.period.next() == self.period)
+            && !self.voidings.0.values().any(|since| *since == self.height)
+    }
+
+    /// Whether its random value comes from its parent's secret. If not, it follows from the parent's digest alone.
+    pub fn opens_pot(&self) -> bool {
         (self.random.zip(self.parent))
             .is_some_and(|(random, parent)| random.period == parent.period)
     }

@@ -55,7 +55,7 @@ fn seconds(text: &str) -> anyhow::Result<Duration> {
 
 pub async fn run(mut options: Options, output: &Output) -> anyhow::Result<()> {
     let client = Client::builder(Network::load(&options.network)?);
-    let client = client.whole_lists().build()?;
+    let client = client.in_memory().whole_lists().build()?;
     let pace = Pace {
         length: options.length,
         every: options.every,

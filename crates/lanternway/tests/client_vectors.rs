@@ -121,6 +121,7 @@ fn a_state_folder_of_the_first_release_opens() {
     let network = lanternway_files::read_network(&vector("network.toml")).unwrap();
     let now = network.schedule().valid_after(Period(2));
     let client = Client::builder(network)
+        .in_memory()
         .state_dir(state.path())
         .clock(move || now)
         .build()

@@ -89,6 +89,7 @@ impl Documents {
         let clock_lead = ClockLead::default();
         let lead = clock_lead.clone();
         let mut builder = Client::builder(network)
+            .in_memory()
             .checking_clock()
             .for_relay()
             .clock(move || lead.now());

@@ -85,7 +85,11 @@ async fn serve(listen: SocketAddr, network: Option<PathBuf>, relay: Relay) -> an
     lanternway_files::config::read_key(&relay.onion_key)?;
     let mut lists = None;
     if let Some(network) = network {
-        let client = lists.insert(Client::builder(Network::load(&network)?).build()?);
+        let client = lists.insert(
+            Client::builder(Network::load(&network)?)
+                .in_memory()
+                .build()?,
+        );
         tokio::spawn(client.clone().follow());
     }
     match lanternway_router::serve(TcpListener::bind(listen).await?, relay, lists).await? {}

@@ -121,6 +121,7 @@ mod tests {
         });
         let list = test.sign(test.body(Period(1), None, Vec::new()));
         let client = Client::builder(test.network)
+            .in_memory()
             .clock(move || now)
             .holding(list);
         let lists = client.build().ok();

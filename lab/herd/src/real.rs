@@ -42,6 +42,7 @@ async fn follow(
 ) -> Ending {
     let (visit, clock) = (assignment.visit, assignment.clock.clone());
     let mut builder = Client::builder(library.network.clone())
+        .in_memory()
         .transport(Metered(assignment.path.clone(), effort.meter.clone()))
         .policy(assignment.policy())
         .clock(move || visit.own_time(clock.now()));

@@ -36,6 +36,7 @@ fn client(entries: Vec<Entry>) -> Client {
     let test = TestNetwork::with(system_time(), PERIOD, |file| file.test_network = false);
     let document = test.sign(test.body(Period(1), None, entries));
     Client::builder(test.network)
+        .in_memory()
         .holding(document)
         .build()
         .unwrap()

@@ -21,7 +21,9 @@ async fn only_a_test_network_dials_private_addresses_on_a_caches_word() {
         });
         let (links, nothing) = (Links::default(), World::new([]).up_to(0));
         links.put(0, Cache::new(&nothing, Busy).hinting([address(1)]));
-        let client = Client::builder(test.network.clone()).transport(links.clone());
+        let client = Client::builder(test.network.clone())
+            .in_memory()
+            .transport(links.clone());
         let client = match is_warm {
             true => client.holding(listing(&test, 99, 1..2)),
             false => client,

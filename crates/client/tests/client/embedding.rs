@@ -171,3 +171,14 @@ async fn a_client_without_ipv4_uses_a_caches_second_address() {
         Via::Unchanged
     );
 }
+
+#[test]
+fn a_client_is_given_a_folder_or_told_to_do_without() {
+    let builder = || lanternway_client::Client::builder(World::new([]).test.network);
+    let refusal = builder().build().err().unwrap().to_string();
+    assert!(
+        refusal.contains("state_dir") && refusal.contains("`in_memory`"),
+        "{refusal}"
+    );
+    assert!(builder().in_memory().build().is_ok());
+}

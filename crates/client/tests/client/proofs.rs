@@ -51,7 +51,10 @@ pub fn list(period: u64, entries: Vec<Entry>, proves_keys: bool) -> LeanDocument
 
 pub fn holding(list: &LeanDocument) -> Builder {
     let now = list.body().valid_after;
-    (Client::builder(network().network).clock(move || now)).holding(list.clone())
+    (Client::builder(network().network)
+        .in_memory()
+        .clock(move || now))
+    .holding(list.clone())
 }
 
 pub fn start(list: &LeanDocument, folder: &Path) -> (Client, Directory) {

@@ -27,6 +27,7 @@ fn directory(edit: impl FnOnce(&mut Body)) -> Directory {
     edit(&mut body);
     let (now, list) = (body.valid_after, test.sign(body).lean());
     let client = Client::builder(test.network)
+        .in_memory()
         .clock(move || now)
         .holding(list.to_map().unwrap_or(list));
     client.build().unwrap().directory().unwrap()
@@ -108,4 +109,31 @@ fn a_value_that_was_not_drawn_is_used_only_by_the_call_that_says_so() {
         undrawn.responsible_even_if_undrawn(b"key", 4),
         drawn.responsible_for(b"key", 4)
     );
+}
+
+#[test]
+fn a_value_that_an_earlier_round_may_have_opened_does_not_count_as_drawn() {
+    let edits: [fn(&mut Body); 2] = [
+        |body| {
+            // The list of period 2 failed, or was passed over.
+            let shift = PERIOD * 2;
+            (body.valid_after, body.valid_until) =
+                (body.valid_after + shift, body.valid_until + shift);
+            body.period = Period(3);
+        },
+        |body| {
+            let (first, last) = (Period(50), Period(51));
+            (body.voidings.0).insert(lanternway_format::VoidPeriods { first, last }, body.height);
+        },
+    ];
+    assert!(directory(|_| {}).random().is_ok());
+    for edit in edits {
+        let known = directory(edit);
+        assert!(!known.is_random_drawn() && known.random_even_if_undrawn().is_ok());
+        assert_eq!(known.random(), Err(ChoiceError::UndrawnValue));
+        assert_eq!(
+            known.responsible_for(b"key", 4),
+            Err(ChoiceError::UndrawnValue)
+        );
+    }
 }

@@ -141,3 +141,19 @@ async fn a_client_without_a_list_grows_quiet_on_a_dead_link_until_it_is_asked_fo
     let found = timeout(MINUTE, waiter).await.unwrap().unwrap();
     assert_eq!(found.period(), Period(108));
 }
+
+#[tokio::test(start_paused = true)]
+async fn saying_that_the_network_is_back_ends_the_pause_of_a_client_that_is_awake() {
+    let stage = Stage::new(HOUR, 10..11);
+    let client = stage
+        .client()
+        .holding(stage.list(98, &[], 0..9))
+        .build()
+        .unwrap();
+    tokio::spawn(client.clone().follow());
+    sleep(40 * MINUTE).await;
+    stage.serve(10..11, &holding(&[&stage.list(100, &[], 0..9)]), NO_QUEUE);
+    client.set_dormant(false);
+    sleep(2 * SECOND).await;
+    assert_eq!(client.newest_period(), Some(Period(100)));
+}

@@ -75,7 +75,9 @@ impl World {
 
     pub fn client(&self) -> Builder {
         let world = self.clone();
-        Client::builder(self.test.network.clone()).clock(move || world.now())
+        Client::builder(self.test.network.clone())
+            .in_memory()
+            .clock(move || world.now())
     }
 
     /// Thirty relays, one of which changes each period.

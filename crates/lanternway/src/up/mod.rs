@@ -101,6 +101,7 @@ async fn run_network(options: &Options, output: &Output) -> anyhow::Result<Infal
 
     let clients = (1..=size.clients).map(|number| {
         Client::builder(testnet.network().clone())
+            .in_memory()
             .state_dir(testnet.dir().join(format!("clients/{number}")))
             .build()
     });

@@ -221,6 +221,8 @@ fn start_web_servers(folder: &Path) -> ([SocketAddr; 4], [Process; 2]) {
         .split_once("```nginx")
         .unwrap();
     let (manual, _) = manual.split_once("```").unwrap();
+    // This server needs its log of resumed sessions.
+    let (_, manual) = (manual.split_once("access_log off;")).expect("it logs no client");
     let configuration = format!(
         "daemon off; master_process off; pid nginx.pid; error_log errors; events {{}}
         http {{
@@ -281,6 +283,7 @@ fn check_through_socks(site: &Site, mirror: SocketAddr) {
         });
         let roots = Roots::from_pem(&fs::read(site.folder.path().join("root.pem")).unwrap());
         let client = Client::builder(site.test.network.clone())
+            .in_memory()
             .transport(proxy)
             .tls_roots(roots.unwrap());
         let client = client
@@ -391,6 +394,7 @@ fn a_certificate_is_judged_by_the_clients_clock_and_by_roots_as_they_were_saved(
     let fetched = fetch.env("SSL_CERT_FILE", "saved.pem").output().unwrap();
 
     let client = Client::builder(site.test.network.clone())
+        .in_memory()
         .only_from([url.parse().unwrap()])
         .tls_roots(Roots::from_pem(pem.as_bytes()).unwrap())
         .clock(|| system_time() + HOUR * 24 * 365);

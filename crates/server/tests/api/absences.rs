@@ -70,7 +70,7 @@ impl World {
 
     /// Has a client that holds the list of this period get the newest. Returns the client, and how that came.
     async fn come_back(&self, held: u64) -> (Client, Via, Form) {
-        let client = Client::builder(self.test.network.clone());
+        let client = Client::builder(self.test.network.clone()).in_memory();
         let client = client.holding(self.document(held).clone()).build().unwrap();
         let refresh = client.refresh().await.unwrap();
         let list = refresh.directory.document().unwrap();

@@ -34,6 +34,23 @@ export interface Line {
   stop(): unknown;
 }
 
+/** A worker gets only an object's own enumerable fields. Any other would be a wish or an option that is dropped. */
+function checkPlain(value: unknown, name: string, seen: Set<unknown>): void {
+  if (typeof value !== "object" || value === null || ArrayBuffer.isView(value) || seen.has(value)) return;
+  seen.add(value);
+  const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
+  if (kind !== "Object" && kind !== "Array") throw new TypeError(`${name} is of the class ${kind}`);
+  for (let holder = value; holder && kind === "Object"; holder = Object.getPrototypeOf(holder))
+    for (const [key, field] of Object.entries(Object.getOwnPropertyDescriptors(holder))) {
+      const isCopied = holder === value && field.enumerable;
+      // An own field hides a default that is inherited. Frameworks mark objects by names that begin so.
+      const isIdle =
+        typeof field.value === "function" || key.startsWith("__") || (holder !== value && Object.hasOwn(value, key));
+      if (!isCopied && !isIdle) throw new TypeError(`\`${key}\` is inherited, hidden or a class's getter`);
+    }
+  for (const [key, field] of Object.entries(value)) checkPlain(field, kind === "Array" ? name : `\`${key}\``, seen);
+}
+
 export async function openOn(start: (hear: (answer: Answer) => void) => Line, options: Options): Promise<Client> {
   const waiting = new Map<number, { resolve(value: unknown): void; reject(error: Error): void }>();
   let lastId = 0;
@@ -59,6 +76,7 @@ export async function openOn(start: (hear: (answer: Answer) => void) => Line, op
     if (ended) throw ended;
     const id = ++lastId;
     try {
+      checkPlain(args, "an argument", new Set());
       line.post({ id, method, args });
     } catch (error) {
       throw new LanternwayError("input", `${method} takes only plain data: ${error}`);

@@ -48,6 +48,25 @@ export function inNode({ text: network, file, servers }: Network): void {
     await client.close();
   });
 
+  it("refuses wishes and options that would not reach the worker", async () => {
+    class Settings {
+      network = network;
+      stateDir = null;
+    }
+    class Confined extends Settings {
+      get onlyFrom(): string[] {
+        return [];
+      }
+    }
+    await assert.rejects(open(new Confined()), { kind: "input", message: /onlyFrom/ });
+    const client = await open(new Settings());
+    await client.listAfter(0);
+    const hidden = Object.defineProperty({}, "distinctAs", { value: true });
+    for (const wishes of [new Map([["distinctAs", true]]), Object.create({ distinctAs: true }), hidden])
+      await assert.rejects(client.path({ port: 443, wishes }), { kind: "input", message: /wishes|distinctAs/ });
+    await client.close();
+  });
+
   it("honours a country and exclusions, and repeats no autonomous system", async () => {
     const client = await open({ network, stateDir: null });
     await client.listAfter(0);

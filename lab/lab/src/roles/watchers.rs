@@ -37,6 +37,7 @@ async fn watch(stage: Arc<Stage>, index: usize) -> anyhow::Result<()> {
     let clock = move || Timestamp(system_time().0.saturating_add_signed(offset_ms));
     let open = || {
         Client::builder(stage.network.clone())
+            .in_memory()
             .clock(clock)
             .state_dir(stage.launch.data.join(&name))
             .build()

@@ -36,7 +36,7 @@ impl Behaviour for SteeredRandom {
                     .filter_map(try_a_set)
                     .min_by_key(|(merged, _)| {
                         let body = merged.unverified_body();
-                        (body.is_random_drawn(), body.random.map(|it| it.value.0))
+                        (body.opens_pot(), body.random.map(|it| it.value.0))
                     })?;
             cabal.propose(honest, &votes, document.digest())
         }))

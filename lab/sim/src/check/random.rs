@@ -48,7 +48,7 @@ impl HonestVotes {
         let truth = draw.value(honest.iter().map(|(seat, said)| (*seat, said)));
         let merged = (honest.iter())
             .filter(|(seat, said)| body.voters.contains(seat) && !said.opening.0.is_empty());
-        let (period, is_drawn) = (body.period, body.is_random_drawn());
+        let (period, is_drawn) = (body.period, body.opens_pot());
         ensure!(
             is_drawn || merged.count() < 3,
             RandomValue,
