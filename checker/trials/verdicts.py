@@ -139,19 +139,11 @@ def check_delivery(record: Record, lists: Lists) -> Finding:
             f"{fetch.node} ({fetch.trouble}, {fetch.mishap}) at {fetch.ended_ms}",
             lists.due(fetch.began_ms),
         )
-        if fetch.code == 1 and is_known_issue(fetch):
-            finding.count("failed by a known issue of --from")
-        elif fetch.code != 0:
+        if fetch.code != 0:
             finding.violate(f"{who} exited with {fetch.code}: {fetch.error}")
         elif lists.period(fetch.file) < due:
             finding.violate(f"{who} settled for period {lists.period(fetch.file)}, with {due} out")
     return finding
-
-
-def is_known_issue(fetch: Fetch) -> bool:
-    """A lone source that has failed isn't asked again, and one whose key is unknown sends all in one flow."""
-    is_cut = fetch.trouble == "cut flows" and not (fetch.only_from or "").startswith(WITNESSES)
-    return bool(fetch.only_from and (fetch.mishap or fetch.trouble == "trickles" or is_cut))
 
 
 def check_exposure(record: Record) -> Finding:

@@ -66,6 +66,8 @@ By the rule above an impostor gains little: it has the client's address from the
 
 A guard that has been sanctioned during the sleep gets the errand too. The client can't know, and that guard has seen it before.
 
+[Later fixes](../bugs/errands-could-fail-for-good.md) loosened the check of the key, the limit of three guards, and the rule that no list be usable.
+
 ## Measured
 
 The example router slept for 202 periods of 2 s with a whole list, and for 203 with a map, on a test network of five relays. `connect --unseen` then fetched the list, built a circuit and got its page in 1.4 s and 1.8 s under `strace`.

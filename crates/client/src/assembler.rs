@@ -110,6 +110,7 @@ impl<'a> Assembler<'a> {
         }
         let Some(document) = self.client.0.settings.holding.keep(document) else {
             self.needs_whole = true;
+            self.lease.handle_update();
             return period;
         };
         if self.must_wait(&document) {
@@ -117,6 +118,7 @@ impl<'a> Assembler<'a> {
             return period;
         }
         self.trust.learn(&document);
+        self.lease.handle_update();
         (self.newest, self.via) = (Some(period), via);
         let is_stale = period < self.wanted
             || self
@@ -206,7 +208,8 @@ impl Receiver for Assembler<'_> {
     /// A client that waits in a cache's line is getting through.
     fn note_answer(&mut self) {
         self.lease
-            .renew(MAX_PROMISE + self.client.0.settings.policy.silence_limit);
+            .renew_once(MAX_PROMISE + self.client.0.settings.policy.silence_limit);
+        self.client.turns().handle_answer();
     }
 
     fn was_misfit(&self) -> bool {

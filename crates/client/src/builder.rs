@@ -246,8 +246,14 @@ impl Builder {
     pub fn build(self) -> Result<Client, FileError> {
         self.check()?;
         let trust = Trust::new(self.settings.network.clone());
-        let Settings { clock, spawn, .. } = &self.settings;
-        let read = |folder| Found::in_time(folder, trust.clone(), clock.now(), *spawn);
+        let Settings {
+            clock,
+            spawn,
+            holding,
+            ..
+        } = &self.settings;
+        let read =
+            |folder| Found::in_time(folder, trust.clone(), clock.now(), holding.is_whole, *spawn);
         let found = self.state_dir.map(read).transpose()?.unwrap_or_default();
         let client = Client::new(self.settings, trust, found, self.holding, self.reach);
         client.errands().serve(&client);

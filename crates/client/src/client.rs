@@ -64,6 +64,10 @@ pub(crate) struct Held {
     pub saves: Queue,
     /// The document that requests name, while that is not the newest.
     pub earlier_base: Option<LeanDocument>,
+    /// What a client of whole lists has in place of a list, if a client of maps has moved its folder on: that one's map,
+    /// to know the servers by, and its own last base.
+    others_map: Option<LeanDocument>,
+    whole_base: Option<LeanDocument>,
     pub splits: Splits,
     pub has_split_to_tell: bool,
     pub memory: Memory,
@@ -100,6 +104,9 @@ impl Client {
             prefix,
             bucket,
             expired,
+            precedence,
+            keeps_whole_base,
+            whole_base,
             splits,
         } = found;
         settings.clock.note_expiry(expired);
@@ -112,6 +119,9 @@ impl Client {
             prefix: extent_of(prefix.as_ref()),
             bucket,
             expired,
+            precedence: precedence.clone(),
+            keeps_whole_base,
+            whole_base: whole_base.as_ref().map(|it| it.id()),
         };
         for stored in lists.current.iter().chain(&lists.next) {
             (settings.clock).handle_verified(settings.network.schedule(), stored.period());
@@ -122,12 +132,15 @@ impl Client {
         if let Some(stored) = lists.newest() {
             memory.path_guards.date(stored);
         }
+        let newest = lists.newest().cloned();
         (settings.holding).keep_stored(&mut lists, &mut earlier_base, settings.clock.now());
+        let others_map = newest.filter(|it| Some(it.period()) > lists.newest_period());
+        let whole_base = whole_base.filter(|_| lists.newest().is_none());
         let given = given.and_then(|given| settings.holding.keep(given));
         if let Some(first) = &settings.first {
             memory.directory_guards.impose(first.clone());
         }
-        let mut mirrors = Mirrors::new(std::mem::take(&mut settings.mirrors));
+        let mut mirrors = Mirrors::new(std::mem::take(&mut settings.mirrors), precedence);
         mirrors.bucket = bucket;
         let held = Mutex::new(Held {
             mirrors,
@@ -141,6 +154,8 @@ impl Client {
             is_asked: false,
             saves: Queue::default(),
             earlier_base,
+            others_map,
+            whole_base,
             memory,
             prefix,
             guarded: None,
@@ -226,13 +241,15 @@ impl Client {
         let mut held = self.held();
         held.compare_parent(&document);
         held.trust.learn(&document);
+        (held.others_map).take_if(|it| it.period() <= document.period());
+        held.whole_base = None;
         held.lists.take(document, self.now());
         self.note_mirrors(&mut held);
     }
 
     fn note_mirrors(&self, held: &mut Held) {
         if self.0.settings.only.is_none() {
-            let newest = held.lists.newest().map(|it| &**it.body());
+            let newest = held.guide().map(|it| &**it.body());
             (held.mirrors).set_spare(self.network().mirrors_with(newest));
         }
     }
@@ -244,6 +261,7 @@ impl Client {
         held.name_newest();
         held.latest_forsaken = held.latest_forsaken.max(held.lists.newest_period());
         held.lists.forsake_after(last);
+        held.others_map.take_if(|it| it.period() > last);
         (held.trust, held.forsaken_after) = (Trust::new(network.clone()), Some(last));
         for kept in held.lists.current.iter().chain(&held.lists.next) {
             held.trust.learn(kept);
@@ -334,11 +352,18 @@ impl Client {
 }
 
 impl Held {
+    /// The newest document that names the servers.
+    pub fn guide(&self) -> Option<&LeanDocument> {
+        self.others_map.as_ref().or(self.lists.newest())
+    }
+
     pub fn base(&self) -> Option<&LeanDocument> {
         let base = match self.memory.base {
             Base::Newest => self.lists.newest(),
             Base::Earlier(_) => self.earlier_base.as_ref(),
         };
+        let apart = (self.whole_base.as_ref()).filter(|it| self.memory.base.may_name(it.period()));
+        let base = base.or(apart);
         base.filter(|base| !self.splits.bars(base.id()))
     }
 

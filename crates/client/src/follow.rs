@@ -110,7 +110,7 @@ impl Client {
                 }
             }
             let pacer = retries.get_or_insert_with(Retries::default);
-            let caches = self.caches(self.held().lists.newest());
+            let caches = self.caches(self.held().guide());
             let attempt = pacer.next_try(&schedule, &caches, self.period_reached(), self.now());
             drop(caches);
             let (result, miss) = self.download(attempt, &watches).await;

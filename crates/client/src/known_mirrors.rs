@@ -2,11 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use lanternway_format::{DocumentId, Period};
-use rand::seq::SliceRandom;
+use lanternway_format::{Digest, DocumentId, Period};
 use serde::{Deserialize, Serialize};
 
-use crate::Mirror;
+use crate::{Mirror, precedence::Precedence};
 
 #[derive(Default)]
 pub(crate) struct Mirrors {
@@ -18,6 +17,9 @@ pub(crate) struct Mirrors {
     spare: Vec<Mirror>,
     /// Whether no server has answered since a mirror last had to stand in.
     pub are_servers_blocked: bool,
+    pub precedence: Precedence,
+    /// Orders the spare ones, once there are several.
+    seed: Option<u64>,
     pub bucket: Option<Bucket>,
     /// The last list that came from a mirror to a request that named no base.
     pub first_list: Option<DocumentId>,
@@ -28,8 +30,10 @@ pub(crate) struct Mirrors {
 }
 
 impl Mirrors {
-    pub fn new(named: Vec<Mirror>) -> Self {
+    pub fn new(named: Vec<Mirror>, precedence: Precedence) -> Self {
         Self {
+            seed: precedence.seed,
+            precedence,
             named: distinct(named),
             ..Self::default()
         }
@@ -38,8 +42,16 @@ impl Mirrors {
     /// Takes these as the spare ones. Those that it has keep their order, so it stays with one that works.
     pub fn set_spare(&mut self, mut spare: Vec<Mirror>) {
         self.spare.retain(|it| spare.contains(it));
-        spare.shuffle(&mut crate::random::rng());
+        if spare.len() > 1 {
+            self.seed.get_or_insert_with(crate::random::random);
+        }
+        spare.sort_by_cached_key(|it| Digest::of_value(&(self.seed, it.to_string())));
         self.spare = distinct([std::mem::take(&mut self.spare), spare].concat());
+    }
+
+    /// Has later starts take the spare ones in the same order.
+    pub fn keep_order(&mut self) {
+        self.precedence.seed = self.seed;
     }
 
     pub fn spare(&self) -> Vec<Mirror> {

@@ -39,6 +39,7 @@ mod opening;
 mod path;
 mod path_guards;
 mod pins;
+mod precedence;
 mod progress;
 mod reach;
 mod refresh;

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 
 use lanternway_download::Prefix;
 use lanternway_files::config::FileError;
-use lanternway_format::{LeanDocument, Period, Timestamp, Trust};
+use lanternway_format::{Form, LeanDocument, Period, Timestamp, Trust};
 
 use crate::lists::Lists;
 use crate::memory::{Base, Memory};
@@ -13,6 +13,7 @@ use crate::store::Store;
 use crate::{
     kept_splits::Splits,
     known_mirrors::Bucket,
+    precedence::Precedence,
     save_queue::{LIMIT, Spawn, stall_of, waits_to_the_limit},
 };
 
@@ -26,6 +27,11 @@ pub(crate) struct Found {
     pub prefix: Option<Prefix>,
     pub bucket: Option<Bucket>,
     pub expired: Option<Period>,
+    pub precedence: Precedence,
+    /// Whether the folder is shared with a client of the other form, and this one is that of whole lists.
+    pub keeps_whole_base: bool,
+    /// It is read only if a map has taken the list's place.
+    pub whole_base: Option<LeanDocument>,
     pub splits: Splits,
 }
 
@@ -35,10 +41,11 @@ impl Found {
         folder: PathBuf,
         trust: Trust,
         now: Timestamp,
+        is_whole: bool,
         spawn: Spawn,
     ) -> Result<Self, FileError> {
         let stall = stall_of(&folder, LIMIT);
-        let read = move || Self::read(folder, &trust, now);
+        let read = move || Self::read(folder, &trust, now, is_whole);
         let ((tell, told), elsewhere) = (mpsc::channel(), read.clone());
         // There the host sets the limit.
         if cfg!(target_family = "wasm")
@@ -58,7 +65,12 @@ impl Found {
         Err(stall)
     }
 
-    fn read(folder: PathBuf, trust: &Trust, now: Timestamp) -> Result<Self, FileError> {
+    fn read(
+        folder: PathBuf,
+        trust: &Trust,
+        now: Timestamp,
+        is_whole: bool,
+    ) -> Result<Self, FileError> {
         let store = Store::open(folder)?;
         #[cfg(unix)]
         store.make_guards_private();
@@ -73,7 +85,13 @@ impl Found {
             }
             _ => None,
         };
+        let has_map = (lists.current.iter().chain(&lists.next)).any(|it| it.form() == Form::Map);
         Ok(Self {
+            keeps_whole_base: is_whole && (has_map || store.has_whole_base()),
+            whole_base: (is_whole && has_map)
+                .then(|| store.load_whole_base(trust))
+                .flatten(),
+            precedence: store.load_precedence(),
             memory,
             lists,
             earlier_base,

@@ -21,8 +21,11 @@ use crate::{
 use lanternway_download::machine::Download;
 use lanternway_download::pace::{Miss, Try};
 use lanternway_download::{
-    self as download, Caches, Guards, Job, Offence, Outcome, Report, Watches, Witnesses,
+    self as download, Caches, Fault, Guards, Job, Offence, Outcome, Report, Watches, Witnesses,
 };
+
+/// How often one refresh goes back to the user's own servers. An update has four parts, so it must gain one each time.
+const MAX_RESUMPTIONS: usize = 3;
 
 /// What a refresh that left a usable list did.
 #[derive(Debug)]
@@ -68,6 +71,12 @@ impl Client {
         let present = || self.present_try();
         let (began, first) = (self.0.settings.clock.moment(), present());
         let (mut via, mut report) = self.download_from_any(first, None).await;
+        let mut tries_left = MAX_RESUMPTIONS * usize::from(self.has_broken_off(&report));
+        while tries_left > 0 {
+            let (later_via, later) = self.download_from_any(present(), None).await;
+            tries_left = (tries_left - 1) * usize::from(self.has_broken_off(&later));
+            (via, report) = (via.max(later_via), joined(report, later));
+        }
         // What servers said before the top says nothing of the new period. Once is enough, or a link
         // that takes a period for a list would never be done.
         let is_outrun = |report: &Report| {
@@ -101,6 +110,18 @@ impl Client {
             return self.conclude(via, report, began).await;
         }
         refresh
+    }
+
+    /// Whether the user's own servers had begun to send, and only the link or a sleep ended that. Other clients have
+    /// further servers to try in that case.
+    fn has_broken_off(&self, report: &Report) -> bool {
+        let servers = self.0.settings.only.as_deref().unwrap_or_default();
+        let is_links = |it: &Fault| {
+            servers.contains(&it.cache) && matches!(it.offence, Offence::Slow(_) | Offence::Http(_))
+        };
+        report.outcome == Outcome::Exhausted
+            && (report.wire_bytes > 0 || !report.times.is_empty())
+            && report.faults.last().is_some_and(is_links)
     }
 
     /// A download of the list in use. While an expiry is disputed it is for the next, so that many servers are heard.
@@ -161,10 +182,10 @@ impl Client {
     /// A cache can give any expired list, such as the one in which its friends had the most capacity.
     /// So guards that are drawn from one on its word last only until a list that is usable now has come.
     fn caches_to_ask(&self, held: &Held) -> Caches {
-        let caches = self.caches(held.lists.newest());
+        let caches = self.caches(held.guide());
         let present = self.schedule().period_at(self.now());
         let oldest_usable = Period(present.0.saturating_sub(STALE_PERIODS.into()));
-        match held.lists.newest_period() {
+        match held.guide().map(|it| it.period()) {
             Some(newest) if newest < oldest_usable && !held.memory.base.may_name(newest) => {
                 caches.trusted_until(oldest_usable)
             }
@@ -184,7 +205,7 @@ impl Client {
         let caches = Arc::new(self.caches_to_ask(&self.held()));
         // Guards are stored before they are used, or a client that is killed each time would wander.
         // If that fails the download still goes ahead, and the next save reports it.
-        let (listed, listed_in) = (caches.clone(), self.held().lists.newest_period());
+        let (listed, listed_in) = (caches.clone(), self.held().guide().map(|it| it.period()));
         let draw = move |guards: &mut Guards| {
             guards.active(&listed, listed_in, &mut crate::random::rng());
         };
@@ -193,6 +214,8 @@ impl Client {
         let mut guards = guards_before.clone();
         let prefix = self.held().prefix.clone();
         let (base, newest) = (&assembler.base, assembler.newest);
+        let held_bytes =
+            (self.held().lists.newest().or(base.as_ref())).map_or(0, |it| it.text_bytes());
         let job = Job {
             form: base.as_ref().map(|base| base.form()).unwrap_or_default(),
             starts_with_map: assembler.may_ask_for_map,
@@ -200,7 +223,7 @@ impl Client {
             hinted,
             newest,
             present: self.schedule().period_at(self.now()),
-            held_bytes: self.held().lists.newest().map_or(0, |it| it.text_bytes()),
+            held_bytes,
             witnesses: attempt.witnesses,
             time_to_top: attempt.time_to_top,
             watches,
@@ -223,6 +246,9 @@ impl Client {
                     && self.would_displace_list(prefix.map(|it| &it.bytes[..])))
             {
                 self.held().prefix = prefix.cloned();
+                if prefix.is_some() {
+                    lease.handle_part(&mut self.held().mirrors.precedence);
+                }
                 self.turns().handle_progress();
                 self.start_save();
             }

@@ -1,9 +1,9 @@
 //! What a client has last read from its folder, or [written](crate::saving) there.
 
 use lanternway_download::Prefix;
-use lanternway_format::{Digest, Period};
+use lanternway_format::{Digest, DocumentId, Period};
 
-use crate::{known_mirrors::Bucket, memory::Memory};
+use crate::{known_mirrors::Bucket, memory::Memory, precedence::Precedence};
 
 /// What this client knows of the folder.
 #[derive(Default)]
@@ -15,6 +15,10 @@ pub(crate) struct Saved {
     /// The [extent](extent_of) of the unfinished download.
     pub prefix: Option<(Digest, usize)>,
     pub bucket: Option<Bucket>,
+    pub precedence: Precedence,
+    /// Whether it keeps a whole base apart, and the one that is there, if that is known.
+    pub keeps_whole_base: bool,
+    pub whole_base: Option<DocumentId>,
     pub expired: Option<Period>,
 }
 

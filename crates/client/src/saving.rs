@@ -40,6 +40,9 @@ impl Client {
                 break done;
             }
         };
+        if let Some(store) = &self.0.settings.store {
+            self.save_whole_base(saved, store);
+        }
         // Only now, or a kill would leave neither the start of a download nor its list.
         if let Some(store) = &self.0.settings.store
             && saved.prefix.take_if(|_| is_prefix_spent).is_some()
@@ -49,7 +52,21 @@ impl Client {
         done
     }
 
-    /// Stores what must not wait for another client: the start of a download, the bucket, an expiry and a switch.
+    /// A failure only costs a download.
+    fn save_whole_base(&self, saved: &mut Saved, store: &Store) {
+        let base = self.held().base().cloned();
+        if let Some(base) =
+            base.filter(|it| saved.keeps_whole_base && saved.whole_base != Some(it.id()))
+        {
+            // Without key proofs both kinds hold whole lists.
+            saved.keeps_whole_base = base.body().proves_keys();
+            if (store.save_whole_base(saved.keeps_whole_base.then_some(&base))).is_ok() {
+                saved.whole_base = Some(base.id());
+            }
+        }
+    }
+
+    /// Stores what must not wait for another client: the start of a download, its sources, the bucket, an expiry and a switch.
     fn save_without_lock(&self, saved: &mut Saved, store: &Store) -> Result<(), FileError> {
         let mut held = self.held();
         held.saved_expiry = self.0.settings.clock.expired();
@@ -62,7 +79,11 @@ impl Client {
         let has_switched = saved.periods.iter().any(|it| Some(*it) < in_use);
         let base = held.base().map(|it| it.id());
         let bucket = held.mirrors.bucket.filter(|it| Some(it.base) == base);
+        let precedence = held.mirrors.precedence.clone();
         drop(held);
+        if saved.precedence != precedence && store.save_precedence(&precedence).is_ok() {
+            saved.precedence = precedence;
+        }
         if saved.expired != expired && store.save_expiry(expired).is_ok() {
             saved.expired = expired;
         }

@@ -5,6 +5,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::pin::pin;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ const PLACES: [[usize; 4]; 6] = [
 const MEMORY: Duration = Duration::from_secs(10);
 /// A host with no network at all must still fail soon.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A host may have an IPv4 address and a route that lead nowhere. Few working paths take this long to connect.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 /// What a host knows of its network's translator.
 #[derive(Debug, Default)]
@@ -44,7 +47,7 @@ impl Nat64 {
         Self(Mutex::new(None))
     }
 
-    /// Makes `attempt` at `address`. If this host has no route to that, it is made again through the translator.
+    /// Makes `attempt` at `address`. If that finds no route, or is silent, it is also made through the translator.
     /// `look_up` gives a name's addresses, and is called only then.
     pub async fn reach<T, A, L>(
         &self,
@@ -56,12 +59,45 @@ impl Nat64 {
         A: Future<Output = io::Result<T>>,
         L: Future<Output = io::Result<Vec<SocketAddr>>>,
     {
-        let (ip, error) = match (address.ip(), attempt(address).await) {
-            (IpAddr::V4(ip), Err(error)) if is_local(&error) => (ip, error),
-            (_, result) => return result,
+        if address.is_ipv6() {
+            return attempt(address).await;
+        }
+        let mut direct = pin!(attempt(address));
+        let mut translated = pin!(async {
+            let address = self.translate(address, look_up).await?;
+            Some(attempt(address).await)
+        });
+        let is_unrouted = |it: &io::Error| is_local(it) || it.kind() == ErrorKind::HostUnreachable;
+        let result = match timeout(HEAD_START, &mut direct).await {
+            Ok(result) => result,
+            Err(_) => tokio::select! {
+                biased;
+                result = &mut direct => result,
+                second = &mut translated => return match second {
+                    Some(Ok(opened)) => Ok(opened),
+                    _ => direct.await,
+                },
+            },
         };
-        let prefix = self.prefix(look_up).await.ok_or(error)?;
-        attempt((prefix.address_of(ip), address.port()).into()).await
+        match result {
+            Err(error) if is_unrouted(&error) => translated.await.unwrap_or(Err(error)),
+            result => result,
+        }
+    }
+
+    /// Where the translator has an IPv4 address, if there is a translator.
+    pub(crate) async fn translate<L>(
+        &self,
+        address: SocketAddr,
+        look_up: impl FnOnce(Endpoint) -> L,
+    ) -> Option<SocketAddr>
+    where
+        L: Future<Output = io::Result<Vec<SocketAddr>>>,
+    {
+        let IpAddr::V4(ip) = address.ip() else {
+            return None;
+        };
+        Some((self.prefix(look_up).await?.address_of(ip), address.port()).into())
     }
 
     async fn prefix<L>(&self, look_up: impl FnOnce(Endpoint) -> L) -> Option<Prefix>

@@ -149,7 +149,23 @@ impl Datagrams for UdpSocket {
 }
 
 async fn datagram_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    reach(address, |to| Tcp::datagram_socket_from(None, to)).await
+    let socket = reach(address, |to| Tcp::datagram_socket_from(None, to)).await?;
+    // Datagrams that get nowhere give no error. A host takes such an address when nobody offers it IPv4.
+    let is_self_assigned =
+        matches!(socket.local_addr()?.ip(), IpAddr::V4(own) if own.is_link_local());
+    if is_self_assigned
+        && is_public(address.ip())
+        && let Some(translated) = NAT64.translate(address, look_up).await
+    {
+        return Ok(Tcp::datagram_socket_from(None, translated)
+            .await
+            .unwrap_or(socket));
+    }
+    Ok(socket)
+}
+
+async fn look_up(name: Endpoint) -> io::Result<Vec<SocketAddr>> {
+    name.addresses().await
 }
 
 async fn reach<T, A>(address: SocketAddr, attempt: impl Fn(SocketAddr) -> A) -> io::Result<T>
@@ -160,7 +176,6 @@ where
     if !is_public(address.ip()) {
         return attempt(address).await;
     }
-    let look_up = |name: Endpoint| async move { name.addresses().await };
     NAT64.reach(address, look_up, attempt).await
 }
 

@@ -79,6 +79,31 @@ async fn the_name_is_looked_up_only_without_a_route_and_then_once_in_ten_seconds
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_ipv4_route_that_leads_nowhere_does_not_hide_the_translator() {
+    let lookups = Cell::new(0);
+    let reached = reach(
+        &Nat64::new(),
+        ErrorKind::HostUnreachable,
+        "64:ff9b::c000:aa",
+        &lookups,
+    )
+    .await;
+    assert_eq!(reached.unwrap(), "[64:ff9b::c000:221]:9");
+    // A long path is still waited for where there is no translator.
+    for (answer, is_translated) in [("[64:ff9b::c000:aa]:0", true), ("192.0.0.170:0", false)] {
+        let look_up = async |_| Ok(vec![answer.parse().unwrap()]);
+        let attempt = async |to: SocketAddr| {
+            tokio::time::sleep(Duration::from_secs(100) * u32::from(to.is_ipv4())).await;
+            Ok(to.is_ipv6())
+        };
+        let reached = Nat64::new()
+            .reach("192.0.2.33:9".parse().unwrap(), look_up, attempt)
+            .await;
+        assert_eq!(reached.unwrap(), is_translated);
+    }
+}
+
 /// A network of the test's own, with no route for IPv4. Its "name server" puts the translator on the loopback.
 #[cfg(target_os = "linux")]
 const SET_UP: &str = "set -e

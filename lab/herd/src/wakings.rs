@@ -177,7 +177,6 @@ impl World {
     fn client(&self, number: u64, folder: &TempDir) -> Client {
         let clock = self.clock.clone();
         let mut builder: Builder = Client::builder(self.test.network.clone())
-            .in_memory()
             .transport(Medium::Simulated(self.network.clone()).client(number))
             .clock(move || clock.now())
             .whole_lists()

@@ -5,8 +5,10 @@
 //! sealed and lists are signed. `journal/design/errands.md` says what each party can learn.
 
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
+use lanternway_download::Guards;
 use lanternway_format::{LeanBody, LeanEntry, Network, Period, PublicKey};
 use lanternway_net::{Connecting, Endpoint, Transport};
 
@@ -22,7 +24,8 @@ pub trait Router: Send + Sync {
     fn by_guard(&self, errand: Errand) -> Connecting<'_>;
 }
 
-/// A connection that the client is opening to a directory server, while it has no usable list.
+/// A connection that the client is opening to a directory server, while it has no usable list, or its paths fail
+/// before any server has told it the time.
 ///
 /// Only the client makes one, and it is void once that connection is open or given up.
 #[derive(Clone)]
@@ -31,6 +34,17 @@ pub struct Errand(Weak<Order>);
 struct Order {
     client: Client,
     server: Endpoint,
+    /// Whether it may be an errand though a list seems usable.
+    doubts_list: bool,
+}
+
+/// A connection that counts as failed, unless it is [forgotten](std::mem::forget).
+struct Pending<'a>(&'a AtomicUsize);
+
+impl Drop for Pending<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_add(1, Relaxed);
+    }
 }
 
 /// A guard as an errand needs it. Nothing that chooses or checks a path takes it.
@@ -70,18 +84,27 @@ impl Errand {
     /// The client gives a connection 30 s, so a router should remember those that were silent, and try them last.
     pub fn guards(&self) -> Result<Vec<ErrandGuard>, ErrandError> {
         let order = self.0.upgrade().ok_or(ErrandError::NotAsked)?;
-        order.client.guards_towards(&order.server)
+        match order.doubts_list || order.client.directory().is_err() {
+            true => order.client.guards_towards(&order.server),
+            false => Err(ErrandError::HasList),
+        }
     }
 
     /// The server to name to the guard at this address, which has authenticated with this onion key.
     pub fn accept(&self, guard: SocketAddr, key: &PublicKey) -> Result<Endpoint, ErrandError> {
         let order = self.0.upgrade().ok_or(ErrandError::NotAsked)?;
-        let is_it = |it: &ErrandGuard| {
-            it.addresses.contains(&guard) && it.onion_key.is_none_or(|it| it == *key)
-        };
-        let found = self.guards()?.into_iter().find(is_it);
-        let name = found.ok_or(ErrandError::OtherGuard(guard))?.addresses[0];
-        order.client.turns().handle_reached(name);
+        let mut there = self.guards()?;
+        there.retain(|it| it.addresses.contains(&guard));
+        let found = there
+            .iter()
+            .find(|it| it.onion_key.is_none_or(|it| it == *key));
+        let turns = order.client.turns();
+        let found = found.or_else(|| {
+            there
+                .first()
+                .filter(|it| turns.handle_other_key(it.addresses[0]))
+        });
+        turns.handle_reached(found.ok_or(ErrandError::OtherGuard(guard))?.addresses[0]);
         Ok(order.server.clone())
     }
 }
@@ -98,6 +121,7 @@ impl ErrandGuard {
     }
 
     /// Its key. Where relays prove their keys, or no list is held, there is none, and whoever answers is taken for the guard.
+    /// The same holds once the listed keys have failed, since relays change theirs.
     pub fn onion_key(&self) -> Option<PublicKey> {
         self.onion_key
     }
@@ -108,6 +132,8 @@ pub(crate) struct Errands {
     client: OnceLock<Weak<Shared>>,
     open: Mutex<Vec<Weak<Order>>>,
     turns: Turns,
+    /// How many connections have failed since one was made.
+    failures: AtomicUsize,
 }
 
 impl Errands {
@@ -142,15 +168,14 @@ impl Client {
     }
 
     fn guards_towards(&self, server: &Endpoint) -> Result<Vec<ErrandGuard>, ErrandError> {
-        if self.directory().is_ok() {
-            return Err(ErrandError::HasList);
-        }
         let held = self.held();
         let (stored, reach) = (held.memory.path_guards.clone(), held.reach.clone());
         let lists = held.shown.current.iter().chain(&held.shown.next);
         let lists = Vec::from_iter(lists.map(|it| self.directory_of(it, &stored, &reach)));
+        let guide = held.guide().cloned();
         drop(held);
-        let mut bodies = lists.iter().map(|it| Some(&**it.document.body()));
+        let documents = lists.iter().map(|it| &it.document).chain(&guide);
+        let mut bodies = documents.map(|it| Some(&**it.body()));
         let is_named = |body| names_server(self.network(), body, server);
         if !is_named(None) && !bodies.any(is_named) {
             return Err(ErrandError::UnknownServer(server.clone()));
@@ -219,18 +244,32 @@ impl Transport for Routed {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
         Box::pin(async move {
             let shared = self.errands.client.get().and_then(Weak::upgrade);
+            let client = Client(shared.expect("only a client uses its transport"));
+            // Under a slow clock an expired list seems usable, though no relay may still have its keys. Only a server
+            // can show that. So until one has answered, errands take turns with paths that keep failing.
+            let failures = &self.errands.failures;
+            let doubts_list = client.held().doubts.was_answered != Some(true)
+                && (failures.load(Relaxed).checked_sub(Guards::ACTIVE))
+                    .is_some_and(|it| it % 2 == 0);
             let order = Arc::new(Order {
-                client: Client(shared.expect("only a client uses its transport")),
+                client,
                 server: server.clone(),
+                doubts_list,
             });
             self.errands.open().push(Arc::downgrade(&order));
-            match &self.carrier {
+            let pending = Pending(failures);
+            let stream = match &self.carrier {
                 Carrier::Proxy(proxy) => proxy.connect(server).await,
-                Carrier::Router(router) if order.client.directory().is_ok() => {
+                Carrier::Router(router) if !doubts_list && order.client.directory().is_ok() => {
                     router.by_path(&order.client, server).await
                 }
                 Carrier::Router(router) => router.by_guard(Errand(Arc::downgrade(&order))).await,
+            }?;
+            std::mem::forget(pending);
+            if !doubts_list {
+                failures.store(0, Relaxed);
             }
+            Ok(stream)
         })
     }
 }

@@ -6,17 +6,22 @@ use std::net::SocketAddr;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use lanternway_net::time::Instant;
+use lanternway_net::time::{Instant, sleep};
 
 use crate::{
     Client,
-    path_guards::FIRST_GUARDS,
+    path_guards::{FIRST_GUARDS, MAX_TRIED},
     roster::{Roster, Runner},
 };
 
 /// A download that is cut off counts against its guards only if they have brought nothing for this long. That is
 /// time to ask several servers, and well within the 30 s that a phone gives an app.
 const MIN_STALL: Duration = Duration::from_secs(10);
+/// An outage of all servers looks like guards that withhold, and must not show the client to its spares at once. So the
+/// first few guards have this many turns, and then one more joins them after every [`TURNS_PER_SPARE`].
+const TURNS_BEFORE_SPARES: usize = 6 * FIRST_GUARDS;
+const TURNS_PER_SPARE: usize = 2 * FIRST_GUARDS;
+const MAX_TURNS_KEPT: usize = TURNS_BEFORE_SPARES + MAX_TRIED * TURNS_PER_SPARE;
 
 #[derive(Default)]
 pub(crate) struct Turns(Mutex<State>);
@@ -30,7 +35,35 @@ struct State {
     reached: Vec<SocketAddr>,
     /// When the first of those was reached, or something last came.
     quiet_since: Option<Instant>,
+    /// When guards were first given out, or a server was last heard.
+    silent_since: Option<Instant>,
+    /// Those at whose addresses only another key has answered.
+    changed: Vec<SocketAddr>,
     has_moved_on: bool,
+}
+
+impl State {
+    /// Passes over the guards that were reached. If there are none, each may have a new key by now.
+    /// Returns whether the next errand will differ.
+    fn move_on(&mut self) -> bool {
+        let before = self.roster.clone();
+        let is_refused = self.reached.is_empty() || !self.changed.is_empty();
+        if self.silent_since.take().is_some() && is_refused {
+            self.forget_keys();
+        }
+        self.has_moved_on |= !self.reached.is_empty();
+        let passed_over = &mut self.roster.passed_over;
+        passed_over.append(&mut self.reached);
+        passed_over.drain(..passed_over.len().saturating_sub(MAX_TURNS_KEPT));
+        self.roster != before
+    }
+
+    /// A relay need not honour the key of an expired list. From now on, whoever answers is taken for the guard.
+    fn forget_keys(&mut self) {
+        for (_, key) in &mut self.roster.runners {
+            self.has_moved_on |= key.take().is_some();
+        }
+    }
 }
 
 /// A download under way. If it is dropped before [its end](Turns::handle_end), it was cut off.
@@ -43,13 +76,54 @@ impl Turns {
         as_of: Vec<SocketAddr>,
         look_up: impl FnOnce() -> Vec<Runner>,
     ) -> Vec<Runner> {
-        let roster = &mut self.state().roster;
+        let state = &mut *self.state();
+        state.silent_since.get_or_insert_with(Instant::now);
+        let roster = &mut state.roster;
         if roster.runners.is_empty() || roster.as_of != as_of {
             (roster.as_of, roster.runners) = (as_of, look_up());
         }
-        let mut runners = roster.runners.clone();
-        runners.sort_by_key(|it| it.0.first().map(|it| roster.passed_over.contains(it)));
+        let (mut runners, turns) = (roster.runners.clone(), &roster.passed_over);
+        let last_turn = |it: &Runner| turns.iter().rposition(|turn| Some(turn) == it.0.first());
+        let spares =
+            (turns.len().checked_sub(TURNS_BEFORE_SPARES)).map_or(0, |it| 1 + it / TURNS_PER_SPARE);
+        let used =
+            Vec::from_iter((0..runners.len()).filter(|it| last_turn(&runners[*it]).is_some()));
+        let open = match used.len() < FIRST_GUARDS + spares {
+            true => runners.len(),
+            false => used[used.len() - 1] + 1,
+        };
+        runners[..open].sort_by_key(last_turn);
         runners
+    }
+
+    /// Begins a `download` anew if its guards let no server be heard for `patience`. It has used up its servers by then.
+    pub async fn past_stalls<F: Future>(
+        &self,
+        patience: Duration,
+        download: impl Fn() -> F,
+    ) -> F::Output {
+        for _ in 1..FIRST_GUARDS {
+            tokio::select! {
+                biased;
+                done = Box::pin(download()) => return done,
+                () = self.move_on_at_stall(patience) => {}
+            }
+        }
+        Box::pin(download()).await
+    }
+
+    async fn move_on_at_stall(&self, patience: Duration) {
+        loop {
+            let silence = self
+                .state()
+                .silent_since
+                .map_or(Duration::ZERO, |it| it.elapsed());
+            if silence < patience {
+                sleep(patience - silence).await;
+            } else if self.state().move_on() {
+                return;
+            }
+        }
     }
 
     pub fn begin(&self) -> Turn<'_> {
@@ -60,8 +134,29 @@ impl Turns {
     pub fn handle_reached(&self, guard: SocketAddr) {
         let state = &mut *self.state();
         state.quiet_since.get_or_insert_with(Instant::now);
+        state.changed.retain(|it| *it != guard);
         if !state.reached.contains(&guard) {
             state.reached.push(guard);
+            state.silent_since = Some(Instant::now());
+        }
+    }
+
+    /// Returns whether this guard is taken all the same. That spares the others, once the first few have all changed.
+    pub fn handle_other_key(&self, guard: SocketAddr) -> bool {
+        let state = &mut *self.state();
+        if !state.changed.contains(&guard) {
+            state.changed.push(guard);
+        }
+        let is_taken = state.changed.len() >= FIRST_GUARDS;
+        if is_taken {
+            state.forget_keys();
+        }
+        is_taken
+    }
+
+    pub fn handle_answer(&self) {
+        if let Some(since) = &mut self.state().silent_since {
+            *since = Instant::now();
         }
     }
 
@@ -74,15 +169,11 @@ impl Turns {
     /// Passes over the guards of the download, if they may have kept the list back.
     pub fn handle_end(&self, may_be_withheld: bool) {
         let state = &mut *self.state();
-        let (reached, passed_over) = (&mut state.reached, &mut state.roster.passed_over);
-        state.quiet_since = None;
-        reached.retain(|_| may_be_withheld);
-        state.has_moved_on |= !reached.is_empty();
-        passed_over.append(reached);
-        // An outage of all servers would otherwise show the client to all its spares.
-        if passed_over.len() >= FIRST_GUARDS {
-            passed_over.clear();
+        if may_be_withheld {
+            state.move_on();
         }
+        (state.quiet_since, state.silent_since) = (None, None);
+        (state.reached, state.changed) = Default::default();
     }
 
     /// Whether the last download has passed a guard over.
@@ -97,7 +188,10 @@ impl Turns {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let quiet_since = self.0.state().quiet_since;
+        let quiet_since = {
+            let state = self.0.state();
+            state.quiet_since.or(state.silent_since)
+        };
         (self.0).handle_end(quiet_since.is_some_and(|it| it.elapsed() >= MIN_STALL));
     }
 }

@@ -55,7 +55,7 @@ impl Client {
             return None;
         }
         let committee = self.network().founders();
-        let newest = self.held().lists.newest().cloned();
+        let newest = self.held().guide().cloned();
         let mut known = vec![self.caches(None), self.caches(newest.as_ref())];
         known.retain(|it| self.0.settings.policy.sealed && it.has_sealed_authority());
         known.dedup_by(|one, other| one.has_same_authorities(other));

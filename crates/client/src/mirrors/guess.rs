@@ -24,7 +24,7 @@ impl Client {
                 continue;
             }
             // The key is from an expired list, and the cache may have made way for a mirror since.
-            if self.seals_to(server, held.lists.newest()) {
+            if self.seals_to(server, held.guide()) {
                 let base = held.base().map(|it| it.id());
                 held.mirrors.bucket = base.map(|base| Bucket { base, floor: None });
             }

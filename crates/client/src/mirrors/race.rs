@@ -2,7 +2,7 @@
 //!
 //! They are asked in order: the program's mirrors, the servers, and the network file's mirrors. The next joins in when
 //! all before it have ended or gone quiet. One that has ended is polled while the others go on, so nobody need be cut off.
-//! Nobody is believed that there is no newer list.
+//! Those that have [used up](crate::precedence) an earlier download come last. Nobody is believed that there is no newer list.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
@@ -19,6 +19,7 @@ use crate::{
     annex::{SILENT_PATIENCES, SLOW, next_to_end},
     known_mirrors::distinct,
     lease::Lease,
+    precedence::{SourceName, name_of},
     progress::joined,
 };
 
@@ -29,6 +30,15 @@ enum Party {
     /// One at the address of a server that the user named.
     Guessed(Mirror),
     Spare(Mirror),
+}
+
+impl Party {
+    fn name(&self) -> SourceName {
+        match self {
+            Self::Named(mirror) | Self::Guessed(mirror) | Self::Spare(mirror) => name_of(mirror),
+            Self::Servers => name_of("servers"),
+        }
+    }
 }
 
 /// A party that has been asked.
@@ -65,6 +75,7 @@ impl Client {
     ) -> Haul {
         let (had_base, began) = (self.held().base().is_some(), Instant::now());
         let mut haul = self.race(attempt, watches, spent).await;
+        self.held().mirrors.precedence.handle_end();
         if haul.visited.is_empty() {
             return haul;
         }
@@ -99,7 +110,8 @@ impl Client {
         watches: Option<&Watches>,
         spent: Option<&[Mirror]>,
     ) -> Haul {
-        let (mut waiting, mut haul) = (self.parties(), Haul::default());
+        let (mut waiting, mut haul) = (self.parties_in_turn(), Haul::default());
+        let (has_rivals, policy) = (waiting.len() > 1, &self.0.settings.policy);
         waiting
             .retain(|it| !matches!(it, Party::Named(it) | Party::Spare(it) if spent.unwrap_or_default().contains(it)));
         let (mut running, mut started, mut polls) = (Vec::new(), Vec::<Started>::new(), Vec::new());
@@ -109,10 +121,19 @@ impl Client {
             let named = self.held().mirrors.named.clone();
             waiting.retain(|party| !matches!(party, Party::Named(it) if !named.contains(it)));
             let lease = (started.iter().filter_map(|it| it.lease.upgrade()?.end())).max();
+            // A download that is cut off sooner says nothing of its sources.
+            let least = policy.patience * SILENT_PATIENCES;
+            let next_spent = self.note_time_spent(&started, least).filter(|_| has_rivals);
             if (std::mem::take(&mut has_news) || lease.is_none())
                 && let Some(party) = waiting.pop_front()
             {
-                let lease = Arc::new(Lease::default());
+                if matches!(party, Party::Spare(_)) {
+                    self.held().mirrors.keep_order();
+                }
+                let lease = Arc::new(match has_rivals {
+                    true => Lease::of(party.name()),
+                    false => Lease::default(),
+                });
                 lease.renew(self.head_start(&party));
                 started.push(Started {
                     party: party.clone(),
@@ -132,13 +153,13 @@ impl Client {
             let is_dispensable = |it: &Started| is_denied || it.party == Party::Servers;
             let deadline = (open().map(|it| it.at).max())
                 .filter(|_| spent.is_some() && open().all(is_dispensable))
-                .map(|last| last + self.0.settings.policy.silence_limit);
+                .map(|last| last + policy.silence_limit);
             if lease.is_none() && deadline.is_some_and(|it| it <= Instant::now()) {
                 self.held().mirrors.are_servers_blocked |=
                     open().any(|it| it.party == Party::Servers);
                 return haul;
             }
-            let wakeup = lease.or(deadline);
+            let wakeup = lease.or(deadline).into_iter().chain(next_spent).min();
             let ended = tokio::select! {
                 biased;
                 () = self.0.new_sources.notified() => {
@@ -173,6 +194,19 @@ impl Client {
                 return haul;
             }
         }
+    }
+
+    /// Stores which parties have been at work for this long. Returns when the next will have been.
+    fn note_time_spent(&self, started: &[Started], least: Duration) -> Option<Instant> {
+        let (spent, rest): (Vec<_>, Vec<_>) = started
+            .iter()
+            .partition(|it| it.at + least <= Instant::now());
+        for lease in spent.iter().filter_map(|it| it.lease.upgrade()) {
+            if lease.handle_time_spent(&mut self.held_as_it_is().mirrors.precedence) {
+                self.start_save();
+            }
+        }
+        rest.iter().map(|it| it.at + least).min()
     }
 
     /// Goes on asking a party that has ended, so that the wait for others keeps the client from no list.
@@ -228,6 +262,15 @@ impl Client {
         }
     }
 
+    /// Begins a download.
+    fn parties_in_turn(&self) -> VecDeque<Party> {
+        let mut parties = Vec::from(self.parties());
+        let precedence = &mut self.held().mirrors.precedence;
+        precedence.begin(&Vec::from_iter(parties.iter().map(Party::name)));
+        parties.sort_by_key(|it| precedence.rank(it.name()));
+        parties.into()
+    }
+
     fn parties(&self) -> VecDeque<Party> {
         self.forget_sealed_guesses();
         let mirrors = &self.held().mirrors;
@@ -246,7 +289,7 @@ impl Client {
         match party {
             Party::Servers if held.mirrors.are_servers_blocked => silence / 2,
             // Silent guards are waited for before any witness is asked.
-            Party::Servers if held.lists.newest().is_some() => policy.silence_limit + 2 * silence,
+            Party::Servers if held.guide().is_some() => policy.silence_limit + 2 * silence,
             Party::Servers => 2 * silence,
             _ => silence,
         }
@@ -265,7 +308,9 @@ impl Client {
                 Box::pin(self.ask_mirror(mirror, attempt.wanted, lease, seen)).await
             }
             Party::Servers => {
-                let (via, report) = self.run_download(attempt, watches, lease).await;
+                let download = || self.run_download(attempt, watches, lease);
+                let patience = self.0.settings.policy.silence_limit;
+                let (via, report) = self.turns().past_stalls(patience, download).await;
                 Haul {
                     vouchers: BTreeSet::from_iter(
                         report.has_voucher.then_some((None, report.held)),

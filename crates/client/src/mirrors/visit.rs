@@ -231,6 +231,7 @@ impl Folder for Reader<'_> {
                 bytes,
                 goal: None,
             });
+            (self.lease).handle_part(&mut self.client.held().mirrors.precedence);
             self.client.start_save();
         }
     }

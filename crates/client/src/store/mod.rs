@@ -8,6 +8,8 @@
 //! | `partial` | The [start of a download](partial) that was cut short |
 //! | `bucket` | What mirrors have been told of the list held |
 //! | `expired` | The latest period whose list was seen to have expired |
+//! | `sources` | Which mirror is asked first, or whether the servers are |
+//! | `whole-base` | A whole list, [apart](whole_base) from those that a client of maps gives up |
 //! | `lock` | Nothing. It is locked while guards are read, drawn and written |
 
 mod chain;
@@ -19,6 +21,7 @@ mod notes;
 mod partial;
 mod records;
 mod splits;
+mod whole_base;
 
 use std::io;
 use std::path::{Path, PathBuf};

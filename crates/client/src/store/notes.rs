@@ -5,12 +5,14 @@ use lanternway_format::Period;
 use serde::Serialize;
 
 use super::{Store, remove};
-use crate::{known_mirrors::Bucket, roster::Roster};
+use crate::{known_mirrors::Bucket, precedence::Precedence, roster::Roster};
 
 /// While a client that is behind has asked a mirror, and got no current list.
 const BUCKET_FILE: &str = "bucket";
 /// While the folder has a list that was seen to have expired.
 const EXPIRY_FILE: &str = "expired";
+/// After a download that was cut short, and once one of the network's several mirrors has been asked.
+const SOURCES_FILE: &str = "sources";
 /// From a client's first [errand](crate::Errand) until it has a usable list.
 const TURNS_FILE: &str = "guard-turns";
 
@@ -29,6 +31,14 @@ impl Store {
 
     pub fn save_expiry(&self, period: Option<Period>) -> Result<(), FileError> {
         self.save_note(EXPIRY_FILE, &period)
+    }
+
+    pub fn load_precedence(&self) -> Precedence {
+        (self.load_record(SOURCES_FILE).ok().flatten()).unwrap_or_default()
+    }
+
+    pub fn save_precedence(&self, precedence: &Precedence) -> Result<(), FileError> {
+        self.save_note(SOURCES_FILE, precedence)
     }
 
     pub fn load_roster(&self) -> Result<Roster, FileError> {

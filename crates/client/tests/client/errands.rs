@@ -29,6 +29,9 @@ struct Log {
     withholding: Vec<SocketAddr>,
     /// They never say whether they have connected.
     stalling: Vec<SocketAddr>,
+    /// Whether each has another key than any list has, and whether no path can be built.
+    are_rekeyed: bool,
+    are_paths_dead: bool,
     reached: Vec<ErrandGuard>,
     errands: Vec<Errand>,
     refusals: Vec<ErrandError>,
@@ -41,6 +44,16 @@ impl Relays {
         log.errands.push(errand.clone());
         let guards = (errand.guards()).inspect_err(|it| log.refusals.push(it.clone()))?;
         let is_up = |it: &ErrandGuard| !log.dead.contains(&it.addresses()[0]);
+        if log.are_rekeyed {
+            let accept = |it: ErrandGuard| {
+                let server = errand.accept(it.addresses()[0], &PublicKey([9; 32]));
+                Some((it, server.ok()?))
+            };
+            let found = guards.into_iter().filter(is_up).find_map(accept);
+            let (guard, server) = found.ok_or(ErrandError::NoGuard)?;
+            log.reached.push(guard);
+            return Ok(Some(server));
+        }
         let guard = guards.into_iter().find(is_up).ok_or(ErrandError::NoGuard)?;
         let (at, wrong) = (guard.addresses()[0], PublicKey([9; 32]));
         if guard.onion_key().is_some() {
@@ -74,6 +87,9 @@ impl Router for Relays {
         let errand = client.errand_to(server).unwrap();
         assert_eq!(errand.guards(), Err(ErrandError::HasList));
         self.log.lock().unwrap().paths += 1;
+        if self.log.lock().unwrap().are_paths_dead {
+            return Box::pin(async { Err(io::Error::other("no relay has a proof")) });
+        }
         self.links.connect(server)
     }
 
@@ -328,5 +344,66 @@ async fn stored_guards_run_errands_for_a_client_that_has_no_list_at_all() {
     assert_eq!(client.newest_period(), None);
     it.publish(300, true, &[]);
     client.refresh().await.unwrap();
+    assert_eq!(it.relays.reached(), it.guards[..1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn guards_that_have_new_keys_still_run_errands() {
+    for is_alone in [false, true] {
+        let it = Sleeper::new(false).await;
+        let others = (0..30).map(|it| entry(it).profile.address().unwrap());
+        let dead = others.filter(|other| is_alone && *other != it.guards[1]);
+        it.relays.log.lock().unwrap().dead = dead.collect();
+        it.relays.log.lock().unwrap().are_rekeyed = true;
+        it.publish(300, false, &[]);
+        it.client.refresh().await.unwrap();
+        assert!(
+            it.relays
+                .reached()
+                .iter()
+                .all(|guard| it.guards.contains(guard))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_that_stalls_is_passed_over_at_the_first_silence_limit() {
+    let it = Sleeper::new(true).await;
+    it.relays.log.lock().unwrap().stalling = it.guards[..1].into();
+    it.publish(300, true, &[]);
+    let refresh = tokio::time::timeout(Duration::from_secs(50), it.client.refresh());
+    refresh.await.unwrap().unwrap();
+    assert_eq!(it.relays.reached(), it.guards[..2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_guard_gets_the_errand_once_three_have_withheld_six_times() {
+    let it = Sleeper::new(true).await;
+    it.relays.log.lock().unwrap().withholding = it.guards.clone();
+    it.publish(300, true, &[]);
+    for _ in 0..6 {
+        it.client.refresh().await.unwrap_err();
+    }
+    it.relays.reached();
+    it.client.refresh().await.unwrap();
+    assert_eq!(it.relays.reached().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_map_that_only_a_slow_clock_calls_usable_does_not_rule_out_errands() {
+    let it = Sleeper::new(true).await;
+    it.relays.log.lock().unwrap().are_paths_dead = true;
+    let world = it.world.clone();
+    let client = it
+        .builder()
+        .clock(move || world.now() - crate::world::PERIOD * 200);
+    let client = client.build().unwrap();
+    assert_eq!(client.directory().unwrap().period(), Period(100));
+    it.publish(300, true, &[]);
+    // The first one spends the few servers on paths.
+    for _ in 0..2 {
+        let _ = client.refresh().await;
+    }
+    assert_eq!(client.newest_period(), Some(Period(300)));
     assert_eq!(it.relays.reached(), it.guards[..1]);
 }

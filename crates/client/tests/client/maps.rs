@@ -409,3 +409,40 @@ async fn a_fast_clock_is_named_where_there_are_maps_and_the_list_is_there_once_i
         assert_eq!(client.directory().unwrap().period(), Period(100));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_of_maps_in_the_folder_costs_one_of_whole_lists_no_snapshot() {
+    let (stage, folder) = (Stage::new(|_| true), tempfile::tempdir().unwrap());
+    let open = |client: Builder| client.state_dir(folder.path()).build().unwrap();
+    let of_maps = open(stage.client());
+    for period in 100..104 {
+        stage.refresh(&of_maps, period).await;
+        let whole = open(stage.client().whole_lists());
+        assert!(whole.directory().is_err(), "an earlier list came back");
+        let (_, via, _) = stage.refresh(&whole, period).await;
+        assert_eq!(via == Via::Snapshot, period == 100, "{period}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_of_whole_lists_asks_the_guard_that_another_drew_from_a_map() {
+    use crate::scripted::{self, HOUR, NO_QUEUE, holding};
+    let (stage, folder) = (
+        scripted::Stage::new(HOUR, 10..11),
+        tempfile::tempdir().unwrap(),
+    );
+    let mut body = (stage.test).body(Period(100), None, vec![scripted::cache(0, true), entry(1)]);
+    testing::prove_keys(&mut body);
+    let list = stage.test.sign(body);
+    stage.serve(0..1, &holding(&[&list]), NO_QUEUE);
+    let client = || stage.client().state_dir(folder.path());
+    client().holding(list).build().unwrap();
+    client()
+        .whole_lists()
+        .build()
+        .unwrap()
+        .refresh()
+        .await
+        .unwrap();
+    assert_eq!(stage.dialled.lock().unwrap()[0], 0);
+}

@@ -229,3 +229,42 @@ async fn a_server_that_is_asked_for_an_earlier_list_cannot_have_another_named() 
     assert_eq!(client().newest_period(), Some(Period(102)));
     assert!(!liar.periods_named().contains(&102));
 }
+
+/// The one server that the user has named has no known key. Its link is dead for a while, once it has sent half.
+#[tokio::test(start_paused = true)]
+async fn a_named_server_without_a_key_is_asked_again_for_what_a_dead_link_kept_back() {
+    use std::sync::{Arc, Mutex};
+
+    use crate::scripted::{HOUR, NO_QUEUE, SECOND, Stage, answer, holding, refresh, url};
+
+    let stage = Stage::new(HOUR, 0..0);
+    let content = holding(&[&stage.list(100, &[], 0..4000)]);
+    let half = content(0).1.unwrap().len() / 2;
+    let (time, back_at) = (stage.clone(), stage.now() + 40 * SECOND);
+    let starts = Arc::new(Mutex::new(Vec::new()));
+    let seen = starts.clone();
+    stage.put(0, move |mut call| {
+        let (now, content) = (time.now(), content.clone());
+        if now >= back_at {
+            seen.lock().unwrap().extend(call.range().map(|it| it.start));
+        }
+        async move {
+            if now >= back_at || call.wants_outline() {
+                return answer(call, 0, now, content, NO_QUEUE).await;
+            }
+            let update = content(0).1.unwrap();
+            let range = call.range().unwrap_or(0..update.len());
+            let headers = crate::scripted::range_headers(100, &range, update.len());
+            call.begin(206, &headers, range.len()).await?;
+            call.write(&update[range.start..half.clamp(range.start, range.end)])
+                .await?;
+            std::future::pending().await
+        }
+    });
+    let client = stage.client().only(url(0).parse().unwrap());
+    assert_eq!(refresh(&client.build().unwrap()).await.0, Some(100));
+    assert!(
+        starts.lock().unwrap().iter().min() > Some(&0),
+        "it began anew"
+    );
+}

@@ -68,7 +68,12 @@ async fn a_socks5_proxy_gets_the_name_and_carries_the_refresh() {
         .await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let socks = Socks5::new(listener.local_addr().unwrap().into());
-    let proxy = tokio::spawn(proxy_once(listener, cache));
+    let (tell, asked) = std::sync::mpsc::channel();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(proxy_once(client, cache, tell.clone()));
+        }
+    });
     let client = world
         .client()
         .transport(socks)
@@ -84,19 +89,22 @@ async fn a_socks5_proxy_gets_the_name_and_carries_the_refresh() {
             .period(),
         Period(100)
     );
-    assert_eq!(
-        proxy.await.unwrap(),
-        b"\x05\x01\x00\x03\x0dcache.invalid\x00\x50"
-    );
+    let mut asked = Vec::from_iter(asked.try_iter());
+    asked.dedup();
+    assert_eq!(asked, [b"\x05\x01\x00\x03\x0dcache.invalid\x00\x50"]);
 }
 
-/// Connects one client to `cache`, whatever it asks for, and returns what it asked.
-async fn proxy_once(listener: TcpListener, cache: SocketAddr) -> Vec<u8> {
-    let (mut client, _) = listener.accept().await.unwrap();
+/// Connects one client to `cache`, whatever it asks for, and tells what it asked.
+async fn proxy_once(
+    mut client: TcpStream,
+    cache: SocketAddr,
+    tell: std::sync::mpsc::Sender<Vec<u8>>,
+) {
     let mut request = [0; 20];
     client.read_exact(&mut request[..3]).await.unwrap();
     client.write_all(&[5, 0]).await.unwrap();
     client.read_exact(&mut request).await.unwrap();
+    tell.send(request.to_vec()).unwrap();
     client
         .write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0])
         .await
@@ -104,7 +112,6 @@ async fn proxy_once(listener: TcpListener, cache: SocketAddr) -> Vec<u8> {
     let _ =
         tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(cache).await.unwrap())
             .await;
-    request.to_vec()
 }
 
 #[tokio::test(start_paused = true)]

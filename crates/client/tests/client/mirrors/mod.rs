@@ -11,6 +11,7 @@ mod listed;
 mod newest;
 mod privacy;
 mod site;
+mod wakings;
 
 use std::time::Duration;
 

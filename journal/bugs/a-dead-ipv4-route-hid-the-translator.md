@@ -1,0 +1,13 @@
+# A dead IPv4 route hid the translator
+
+**Found by** a model that tested release 0.6.
+
+**How it showed.** On a network with only IPv6, a host that had given itself a link-local IPv4 address and a default route got no list.
+
+**Cause.** NAT64 was tried only after an immediate lack of a route or an address. Here connections timed out, or failed later.
+
+**Fix.** The translator is also tried after "No route to host", and beside any connection that is silent for a second. Datagrams give no error, so they go to it at once from a link-local address.
+
+**Test.** `an_ipv4_route_that_leads_nowhere_does_not_hide_the_translator`.
+
+**Cost.** Any host may look up `ipv4only.arpa` when a public server is silent, at most once in ten seconds.
