@@ -40,7 +40,7 @@ def check_opening(context: bytes, key: bytes, locked: bytes, opening: list[bytes
 
 
 def check_random(document: str, annex: str, parent: str, parent_annex: str, liars: int) -> bool:
-    """Whether the value was first drawn from the parent's pot here. Raises ValueError if its line is false."""
+    """Whether the value was newly drawn from the parent's pot. Raises ValueError for a false line."""
     if not values("random", document):
         return False
     network = bytes.fromhex(values("network", document)[0])
