@@ -10,4 +10,4 @@
 
 **Test.** `stored_votes_that_are_of_no_use_are_not_served_and_are_fetched_again`, and the row `votes_without_their_uploads` of the audits' table.
 
-**Cost.** A start checks 168 lists' votes at once, and the older ones with a twentieth of a core. `audit chain` of an archive's folder takes that long for every list.
+**Cost.** A start checks 168 lists' votes at once, and the older ones with a twentieth of a core. `audit chain` of an archive's folder took 2.0 s for 11 lists of 8,000 relays, in one run of a development build, where the release build of 0.6 took 0.5 s. That includes the first list, whose votes are nine times the usual.

@@ -25,8 +25,8 @@ pub const FOLDER: &str = "evidence";
 /// The most evidence for one period.
 pub const MAX_EVIDENCE_BYTES: usize = 256 << 20;
 
-/// The most that is kept in all. It holds a week's at 50,000 relays, with two liars' votes as large as they may be.
-const MAX_FOLDER_BYTES: u64 = 1 << 30;
+/// So much is kept in all on any disk. It holds a week's at 50,000 relays, with two liars' votes as large as they may be.
+const USUAL_FOLDER_BYTES: u64 = 1 << 30;
 
 /// Evidence is saved when its document comes, so that the write delays no signature, or else after so long.
 const LONGEST_UNSAVED: Duration = Duration::from_secs(1);
@@ -40,6 +40,8 @@ pub struct EvidenceFolder {
     searched: Mutex<Option<Arc<Merged>>>,
     /// Held to write or prune, since pruning removes what is half written.
     writing: Mutex<()>,
+    /// How many bytes the folder's disk has left.
+    free_bytes: fn(&Path) -> u64,
 }
 
 impl EvidenceFolder {
@@ -50,6 +52,9 @@ impl EvidenceFolder {
             offered: Mutex::default(),
             searched: Mutex::default(),
             writing: Mutex::default(),
+            free_bytes: |folder| {
+                rustix::fs::statvfs(folder).map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize))
+            },
         })
     }
 
@@ -211,6 +216,9 @@ impl EvidenceFolder {
                 Err(_) => clear_away(&file.path()),
             }
         }
+        // A flood of uploads makes more than the usual. It may take half of the room, and leaves the rest for lists.
+        let room_bytes = (self.free_bytes)(&self.folder).saturating_add(sizes.values().sum());
+        let limit_bytes = USUAL_FOLDER_BYTES.max(room_bytes / 2);
         sizes.retain(|period, _| *period <= newest);
         let kept = chain.iter().filter(|it| **it <= newest);
         let kept = Vec::from_iter(kept.take(HISTORY_DOCUMENTS));
@@ -223,7 +231,7 @@ impl EvidenceFolder {
         let mut total_bytes = 0;
         for (period, bytes) in sizes {
             total_bytes += bytes;
-            if is_old(period) || total_bytes > MAX_FOLDER_BYTES {
+            if is_old(period) || total_bytes > limit_bytes {
                 clear_away(&self.path(period));
             }
         }
@@ -238,10 +246,33 @@ impl EvidenceFolder {
 mod tests {
     use super::*;
 
+    fn on_disk(data_dir: &Path, free_bytes: fn(&Path) -> u64) -> EvidenceFolder {
+        let folder = Arc::into_inner(EvidenceFolder::new(data_dir)).unwrap();
+        EvidenceFolder {
+            free_bytes,
+            ..folder
+        }
+    }
+
+    #[test]
+    fn a_flood_shortens_the_week_only_once_it_has_taken_half_of_the_room() {
+        let data_dir = tempfile::tempdir().unwrap();
+        let folder = on_disk(data_dir.path(), |_| 3 * USUAL_FOLDER_BYTES + 1000);
+        let chain = Vec::from_iter((1..=6).rev().map(Period));
+        let kept = [2, 3, 4, 5, 6].map(|period| {
+            folder.save(Period(period), b"votes", &chain).unwrap();
+            let count = chain.iter().filter(|it| folder.path(**it).exists()).count();
+            let large = fs::File::create(folder.path(Period(period))).unwrap();
+            large.set_len(USUAL_FOLDER_BYTES).unwrap();
+            count
+        });
+        assert_eq!(kept, [1, 2, 3, 4, 4]);
+    }
+
     #[test]
     fn the_folder_keeps_the_newest_periods_that_fit() {
         let data_dir = tempfile::tempdir().unwrap();
-        let evidence_folder = EvidenceFolder::new(data_dir.path());
+        let evidence_folder = on_disk(data_dir.path(), |_| 0);
         let kept = || (1..=180).filter(|period| evidence_folder.path(Period(*period)).exists());
         let chain = Vec::from_iter((1..=172).rev().map(Period));
         for period in 1..=170 {
@@ -253,7 +284,7 @@ mod tests {
 
         let large = fs::File::create(evidence_folder.path(Period(171))).unwrap();
         large
-            .set_len(MAX_FOLDER_BYTES - 2 * (5 + checked::OVERHEAD_BYTES as u64))
+            .set_len(USUAL_FOLDER_BYTES - 2 * (5 + checked::OVERHEAD_BYTES as u64))
             .unwrap();
         evidence_folder.save(Period(172), b"votes", &chain).unwrap();
         assert!(kept().eq(170..=172));
@@ -277,7 +308,7 @@ mod tests {
     #[test]
     fn lists_that_are_not_on_the_chain_take_no_place_and_no_room_from_those_that_are() {
         let data_dir = tempfile::tempdir().unwrap();
-        let folder = EvidenceFolder::new(data_dir.path());
+        let folder = on_disk(data_dir.path(), |_| 0);
         let kept = || Vec::from_iter((1..=70).filter(|it| folder.path(Period(*it)).exists()));
         let chain = [3, 2, 1].map(Period);
         for period in 1..=60 {
@@ -286,7 +317,7 @@ mod tests {
         assert_eq!(kept(), Vec::from_iter(1..=60));
 
         let large = fs::File::create(folder.path(Period(61))).unwrap();
-        large.set_len(MAX_FOLDER_BYTES).unwrap();
+        large.set_len(USUAL_FOLDER_BYTES).unwrap();
         folder.save(Period(62), b"votes", &chain).unwrap();
         assert_eq!(kept(), [1, 2, 3, 62]);
     }
