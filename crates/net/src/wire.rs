@@ -23,6 +23,8 @@ pub const SNAPSHOT_PREFIX: &str = "/v1/snapshot/";
 pub const NEXT_PREFIX: &str = "/v1/next/";
 /// Followed by a period: that document's parent, as a delta from it with its annex.
 pub const BEFORE_PREFIX: &str = "/v1/before/";
+/// The last twin that a server has replaced by the chain's document, as a snapshot with its annex.
+pub const SPLIT_PATH: &str = "/v1/split";
 /// The query that turns a long poll into a plain question.
 pub const NOW_QUERY: &str = "now";
 /// Followed by a period: the query by which release 0.4 asks for that period's snapshot.

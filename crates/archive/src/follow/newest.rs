@@ -33,6 +33,7 @@ pub async fn watch(shared: &Shared, server: &Endpoint, is_named: bool) -> Infall
     tokio::select! {
         never = follow(shared, server, &known) => never,
         never = twins => never,
+        never = twins::fetch_replaced(shared, server) => never,
     }
 }
 

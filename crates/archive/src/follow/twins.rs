@@ -4,16 +4,19 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Mutex;
 
-use anyhow::Context;
-use lanternway_fetch::{SourceError, open_patiently};
-use lanternway_format::{DocumentId, Period};
-use lanternway_net::http::{self, HttpError, header::RANGE};
+use anyhow::{Context, ensure};
+use lanternway_fetch::{SourceError, open_patiently, rebuild};
+use lanternway_format::{DocumentId, Period, Trust};
+use lanternway_net::http::{
+    self, HttpError,
+    header::{HeaderValue, RANGE},
+};
 use lanternway_net::{Endpoint, wire};
 use lanternway_server::LONG_HISTORY_DOCUMENTS;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use super::{gaps::fetch_list, shared::Shared};
+use super::{download, gaps::fetch_list, keep, shared::Shared};
 use crate::locked;
 
 /// The end of a list's text that is asked for. It has every signature of fifteen seats.
@@ -47,6 +50,60 @@ pub async fn search(
         locked(known).retain(|it| oldest.is_none_or(|oldest| *it > oldest.period));
         sleep(shared.tick()).await;
     }
+}
+
+/// Fetches the twin that a source served and has since replaced, whenever it has a new one.
+pub async fn fetch_replaced(shared: &Shared, server: &Endpoint) -> Infallible {
+    let mut taken = None;
+    loop {
+        let pause = match take_replaced(shared, server, &mut taken).await {
+            Ok(true) => shared.store.network().schedule().length,
+            Ok(false) => shared.tick(),
+            Err(error) => {
+                tracing::debug!("{server}, asked for a twin that it has replaced: {error:#}");
+                shared.store.network().schedule().length
+            }
+        };
+        sleep(pause).await;
+    }
+}
+
+/// Returns whether nothing is left to do. `taken` is what the source called the last that was stored.
+async fn take_replaced(
+    shared: &Shared,
+    server: &Endpoint,
+    taken: &mut Option<HeaderValue>,
+) -> anyhow::Result<bool> {
+    let Some(newest) = shared.store.catalog().newest() else {
+        return Ok(false);
+    };
+    let head = open_patiently(server, http::get(wire::SPLIT_PATH)).await?;
+    let named = head.and_then(|it| it.headers.get(wire::PERIOD).cloned());
+    if named.is_none() || named == *taken {
+        return Ok(true);
+    }
+    let snapshot = download(
+        shared,
+        server,
+        wire::SPLIT_PATH,
+        wire::MAX_UPDATE_BYTES,
+        |_| true,
+    );
+    let snapshot = snapshot.await?.context("it no longer has it")?;
+    let _turn = shared.decoding.lock().await;
+    block_in_place(|| {
+        let trust = Trust::new(shared.store.network().clone());
+        let twin = trust.verify(rebuild(None, &snapshot, usize::MAX)?)?;
+        // A later list would become the newest, without the checks that a client makes of that.
+        ensure!(
+            twin.period() <= newest.period,
+            "it is later than the newest list"
+        );
+        if keep(shared, &twin) {
+            *taken = named;
+        }
+        Ok(true)
+    })
 }
 
 /// Returns whether the store now has the source's list of that period, if there is one.

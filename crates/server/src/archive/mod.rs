@@ -154,6 +154,7 @@ impl Archive {
             writing: Mutex::default(),
             has_write_failed: AtomicBool::new(false),
             has_split: split::is_in(folder).into(),
+            replaced_twin: watch::Sender::new(split::replaced_in(folder)),
             newest: watch::Sender::new(None),
         });
         let (jobs, queue) = mpsc::channel();

@@ -41,6 +41,7 @@ pub(super) struct Shared {
     pub(super) writing: Mutex<()>,
     pub(super) has_write_failed: AtomicBool,
     pub(super) has_split: AtomicBool,
+    pub(super) replaced_twin: watch::Sender<Option<bytes::Bytes>>,
     pub(super) newest: watch::Sender<Option<Period>>,
 }
 

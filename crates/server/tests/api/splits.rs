@@ -42,4 +42,11 @@ async fn a_cache_on_a_second_chain_moves_to_the_true_one_and_keeps_the_first_twi
     assert!(cache.archive.has_seen_split() && !source.archive.has_seen_split());
     let kept = std::fs::read(cache.folder.path().join("split")).unwrap();
     assert_eq!(kept, twins[2].text()[..]);
+
+    // It is served whole, and stored so.
+    assert_eq!(fetch(source.address, "/v1/split").await.status(), 404);
+    let served = fetch(cache.address, "/v1/split").await;
+    assert_rebuilds(&served, None, &twins[2]);
+    let file = cache.folder.path().join("split.whole");
+    assert_eq!(served.body(), &std::fs::read(file).unwrap());
 }

@@ -244,3 +244,14 @@ fn stored_votes_that_are_of_no_use_are_not_served_and_are_fetched_again() {
     let store = Store::read(&folder, net.network.clone()).unwrap();
     assert_eq!(store.votes(list.id()), Some(whole));
 }
+
+#[test]
+fn a_twin_that_its_server_has_replaced_since_is_found() {
+    let scene = Scene::new(system_time() - PERIOD * 3, Vec::new());
+    (scene.publish(1..=3).iter()).for_each(|list| scene.serve_as_parent(list));
+    let twin = scene.net.sign(scene.net.body(Period(2), None, Vec::new()));
+    scene.authorities[0].serve("/v1/split", lanternway_codec::encode_from(None, &twin));
+    scene
+        .start("")
+        .await_json("/v1/archive", |it| it["splits"] == json!([2]));
+}
