@@ -111,9 +111,7 @@ def may_have_signed(record: Record, command: Command, entry: Entry, header: Head
 
 
 def precedes(command: Command, receipt: Command) -> bool:
-    """A revocation puts revisions ahead of the time, and those are ordered only within one folder."""
-    is_ordered = not command.revokes_below or command.folder == receipt.folder
-    return is_ordered and command.ended_ms <= receipt.began_ms
+    return command.ended_ms <= receipt.began_ms
 
 
 def is_retry(command: Command, receipt: Command) -> bool:

@@ -60,6 +60,8 @@ impl Routes {
         let reply = self.uploads.reply(sender, descriptor.clone()).await;
         if reply.status().is_client_error() {
             self.monitor.note_refusal(&descriptor, reply.body());
+        } else if reply.status().is_success() {
+            self.monitor.note_receipt(&descriptor);
         }
         reply
     }

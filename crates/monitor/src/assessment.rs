@@ -1,20 +1,11 @@
 //! What one authority knows of one relay: what its vote on it rests on.
 
-use std::{
-    collections::VecDeque,
-    sync::{Mutex, MutexGuard},
-};
-
-use bytes::Bytes;
-use lanternway_format::{
-    PublicKey, Role, SignedDescriptor, Timestamp, admission::params::UNMEASURED_WEIGHT,
-};
+use lanternway_format::{PublicKey, Role, admission::params::UNMEASURED_WEIGHT};
 use lanternway_judge::{Thresholds, earned};
 use serde::{Deserialize, Serialize};
 
 use crate::Observed;
-
-const MAX_REFUSED_UPLOADS: usize = 512;
+use crate::recent_uploads::{AcknowledgedUpload, RecentUploads, RefusedUpload};
 
 /// An authority's present knowledge of a relay, on its own word. Weights are in kB/s.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,55 +40,12 @@ pub struct Assessment {
     pub guard_up_permille: u32,
     /// The relay's latest upload that it refused, if that was lately.
     pub refused_upload: Option<RefusedUpload>,
+    /// The latest for which it gave a receipt, until a list shows that.
+    #[serde(default)]
+    pub acknowledged_upload: Option<AcknowledgedUpload>,
 }
 
-/// An upload that a relay really signed, and why it got no receipt.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RefusedUpload {
-    /// When.
-    pub at: Timestamp,
-    /// The descriptor's revision.
-    pub revision: u32,
-    /// What the relay was told.
-    pub cause: String,
-}
-
-/// The latest refusals. Signatures are checked when one is asked for, so that a flood of forged
-/// uploads costs no more than it did, and can't speak for a relay.
-#[derive(Default)]
-pub struct RefusedUploads(Mutex<VecDeque<(SignedDescriptor, RefusedUpload)>>);
-
-impl RefusedUploads {
-    pub fn add(&self, upload: &[u8], cause: &[u8], at: Timestamp) {
-        // A copy, since the request's buffer is much larger.
-        let Ok(descriptor) = SignedDescriptor::parse(Bytes::copy_from_slice(upload)) else {
-            return;
-        };
-        let refusal = RefusedUpload {
-            at,
-            revision: descriptor.profile().revision,
-            cause: String::from_utf8_lossy(cause).trim_end().into(),
-        };
-        let mut latest = self.latest();
-        latest.truncate(MAX_REFUSED_UPLOADS - 1);
-        latest.push_front((descriptor, refusal));
-    }
-
-    pub fn of(&self, state: &Observed, identity: &PublicKey) -> Option<RefusedUpload> {
-        let is_its =
-            |(upload, _): &&(SignedDescriptor, _)| upload.profile().identity.id() == identity.id();
-        let claimed: Vec<_> = self.latest().iter().filter(is_its).cloned().collect();
-        let mut claimed = claimed.into_iter();
-        let (_, refusal) = claimed.find(|(upload, _)| upload.verify(&state.network).is_ok())?;
-        Some(refusal)
-    }
-
-    fn latest(&self) -> MutexGuard<'_, VecDeque<(SignedDescriptor, RefusedUpload)>> {
-        self.0.lock().expect("no holder panics")
-    }
-}
-
-pub fn of(state: &Observed, refused: &RefusedUploads, identity: &PublicKey) -> Assessment {
+pub fn of(state: &Observed, uploads: &RecentUploads, identity: &PublicKey) -> Assessment {
     let policy = state.knowledge.policy.borrow().clone();
     let list = state.list.borrow().clone();
     let entry = list.as_ref().and_then(|list| list.entry(identity));
@@ -112,6 +60,7 @@ pub fn of(state: &Observed, refused: &RefusedUploads, identity: &PublicKey) -> A
         let history = state.knowledge.history();
         (history.of(identity), history.own_figure(identity))
     };
+    let news = uploads.of(&state.network, list.as_deref(), identity.id());
     Assessment {
         measures: file.is_some(),
         measured: file.and_then(|file| file.get(identity)),
@@ -127,6 +76,7 @@ pub fn of(state: &Observed, refused: &RefusedUploads, identity: &PublicKey) -> A
         guard_weight: thresholds.guard_weight,
         guard_known_periods: thresholds.guard_known_periods,
         guard_up_permille: thresholds.guard_up_permille,
-        refused_upload: refused.of(state, identity),
+        refused_upload: news.refused,
+        acknowledged_upload: news.acknowledged,
     }
 }

@@ -1,5 +1,6 @@
 //! A relay's entry, traced back to the signed votes, for the health page and `lanternway explain`.
 
+use lanternway_format::admission::Left;
 use lanternway_format::{
     Document, Entry, Flags, Hit, Member, Nickname, Period, Profile, PublicKey, Seat,
     SignedDescriptor, Standing, Trust, Word,
@@ -211,6 +212,19 @@ impl<'a> Trace<'a> {
             .collect()
     }
 
+    /// What the annex remembers of an entry that an earlier document dropped. Its lines may have been joined.
+    fn departure(&self) -> Option<String> {
+        let its = |line: Left| {
+            let (_, revision) = line.entries.into_iter().find(|it| it.0 == self.id.id())?;
+            Some((line.period, revision))
+        };
+        let (period, revision) = self.merged.document.body().left().filter_map(its).last()?;
+        Some(format!(
+            "it was dropped in period {period} or shortly before, with revision {revision}, after {} documents out of use",
+            Entry::IDLE_DOCUMENTS
+        ))
+    }
+
     fn listing(&self, uploads: usize) -> String {
         let limit = Entry::IDLE_DOCUMENTS;
         let Some(after) = self.after else {
@@ -222,9 +236,16 @@ impl<'a> Trace<'a> {
                 .contains_key(&self.id.id());
             return match self.before {
                 _ if is_retired => "its key has been retired for good".into(),
-                Some(before) => format!("it was dropped with this document, after {limit} {}", idleness(before)),
+                Some(before) => format!(
+                    "it was dropped with this document, after {limit} {}",
+                    idleness(before)
+                ),
                 None if uploads > 0 => "votes name an upload of its, but the list is full".into(),
-                None => "the previous document doesn't list it, and no vote names a certified upload of its".into(),
+                None => {
+                    self.departure()
+                        .unwrap_or("the previous document doesn't list it".into())
+                        + ", and no vote names a certified upload of its"
+                }
             };
         };
         let revision = after.profile.revision;

@@ -35,6 +35,7 @@ pub mod overdue;
 mod page;
 mod participation;
 mod plot;
+mod recent_uploads;
 pub mod record;
 pub mod recovery;
 pub mod reports;
@@ -54,7 +55,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, Uri, header};
-use lanternway_format::{Digest, Period, Span, Timestamp, binary};
+use lanternway_format::{Digest, Period, PublicKey, Span, Timestamp, binary};
 use lanternway_net::wire::{
     ASSESSMENT_PREFIX, EVIDENCE_PREFIX, HEALTH_PATH, METRICS_PATH, PROOF_PREFIX, STATUS_PATH,
     STYLE_PATH, VOTES_PATH,
@@ -64,8 +65,7 @@ use lanternway_server::{Allowance, Archive, Finding, Metrics, text_reply};
 use serde::Serialize;
 use tokio::{runtime::Handle, sync::watch};
 
-use assessment::RefusedUploads;
-pub use assessment::{Assessment, RefusedUpload};
+pub use assessment::Assessment;
 pub use caches::newest_period;
 pub use census::Census;
 pub use check::{Check, NoPass};
@@ -77,6 +77,8 @@ use lifetimes::lifetime;
 pub use observed::{Observed, PeerTraffic, Peers};
 pub use outlook::{NextList, Outlook};
 pub use participation::{Reboot, SittingOut};
+use recent_uploads::RecentUploads;
+pub use recent_uploads::{AcknowledgedUpload, RefusedUpload};
 pub use search::{Match, named_key, search};
 pub use status::*;
 pub use survey::*;
@@ -98,7 +100,7 @@ pub struct Monitor {
     runtime: Handle,
     disk_turn: Arc<tokio::sync::Mutex<()>>,
     allowances: Allowances,
-    refused_uploads: RefusedUploads,
+    recent_uploads: RecentUploads,
     glance: watch::Sender<Option<Glance>>,
 }
 
@@ -130,14 +132,19 @@ impl Monitor {
             runtime,
             disk_turn: Arc::default(),
             allowances: Default::default(),
-            refused_uploads: Default::default(),
+            recent_uploads: Default::default(),
             glance: Default::default(),
         })
     }
 
     /// Remembers why an upload was refused, so that its relay's operator can look that up.
     pub fn note_refusal(&self, descriptor: &Bytes, cause: &Bytes) {
-        (self.refused_uploads).add(descriptor, cause, self.state.clock.now());
+        (self.recent_uploads).add(descriptor, Some(cause), self.state.clock.now());
+    }
+
+    /// The same for a receipt.
+    pub fn note_receipt(&self, descriptor: &Bytes) {
+        (self.recent_uploads).add(descriptor, None, self.state.clock.now());
     }
 
     /// The reply to a `GET`, or `None` if the path is not one of these routes.
@@ -233,11 +240,9 @@ impl Monitor {
                     None => text_reply(StatusCode::NOT_FOUND, "no such proof here"),
                 }
             }
-            Route::Assessment(identity) => json(&assessment::of(
-                &self.state,
-                &self.refused_uploads,
-                identity,
-            )),
+            Route::Assessment(identity) => {
+                json(&assessment::of(&self.state, &self.recent_uploads, identity))
+            }
         }
     }
 
@@ -268,7 +273,9 @@ impl Monitor {
             self.evidence_folder
                 .merged(&self.state, &self.archive, list.period)
         });
-        let refusal_of = |identity: &_| self.refused_uploads.of(&self.state, identity);
+        let (uploads, network) = (&self.recent_uploads, &self.state.network);
+        let news_of = |it: &PublicKey| uploads.of(network, list.as_deref(), it.id());
+        let refused = uploads.search(network, query, results::PAGE_RESULTS);
         let cause_of =
             |entry: &_, flag| causes::of(&self.state, entry, flag, self.state.clock.now());
         results::render(
@@ -276,7 +283,8 @@ impl Monitor {
             merged.as_deref(),
             query,
             page,
-            refusal_of,
+            &refused,
+            news_of,
             cause_of,
         )
     }

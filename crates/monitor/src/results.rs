@@ -1,20 +1,22 @@
 //! The health page's answer to a search.
 
-use lanternway_format::{Body, Entry, Flags, PublicKey};
+use lanternway_format::{Body, Entry, Flags, Profile, PublicKey};
 use maud::{Markup, html};
 
-use super::{Explanation, Merged, RefusedUpload, named_key, search};
+use super::{Explanation, Merged, named_key, search};
+use crate::recent_uploads::News;
 
-const PAGE_RESULTS: usize = 20;
+pub const PAGE_RESULTS: usize = 20;
 
 /// `merged` is `None` if this authority doesn't have the votes behind `list`. `cause_of` gives its
-/// own grounds for a flag.
+/// own grounds for a flag. `refused` are relays whose refused uploads match.
 pub fn render(
     list: Option<&Body>,
     merged: Option<&Merged>,
     query: &str,
     page: usize,
-    refusal_of: impl Fn(&PublicKey) -> Option<RefusedUpload>,
+    refused: &[Profile],
+    news_of: impl Fn(&PublicKey) -> News,
     cause_of: impl Fn(&Entry, Flags) -> Option<String>,
 ) -> Markup {
     let found = list.map(|list| search(list, query)).unwrap_or_default();
@@ -34,10 +36,11 @@ pub fn render(
                 @let entry = list.and_then(|list| list.entry(&identity));
                 (reasons(&explain(identity), is_open, |flag| cause_of(entry?, flag)))
             }
-            @if let Some(refusal) = refusal_of(&identity) {
-                p.warning { "This authority refused revision " (refusal.revision) " at " (refusal.at) ": " (refusal.cause) }
-            }
+            (news(&news_of(&identity)))
         }
+    };
+    let is_unlisted = |it: &Profile| {
+        named_key(query).is_none() && list.is_none_or(|list| list.entry(&it.identity).is_none())
     };
     html! {
         section #results {
@@ -45,9 +48,17 @@ pub fn render(
             @if found.is_empty() {
                 p { @if list.is_some() { "None." } @else { "This authority has no list." } }
                 @if let Some(identity) = named_key(query) { (why(identity, false)) }
+                @else { p.note { "To learn why a relay isn't listed, search for its id, which its agent logs at each start." } }
             }
             @for (index, (_, entry)) in shown.enumerate() {
                 article { (facts(entry)) (why(entry.profile.identity, index == 0)) }
+            }
+            @for profile in refused.iter().filter(|it| page == pages && is_unlisted(it)) {
+                article {
+                    h3 { (profile.nickname) " " code { (profile.identity.id()) } }
+                    p { @for address in profile.addresses() { code { (address) } " · " } "not listed" }
+                    (news(&news_of(&profile.identity)))
+                }
             }
             @if pages > 1 {
                 nav aria-label="Pages" {
@@ -60,6 +71,17 @@ pub fn render(
                 @if merged.is_none() { "This authority lacks the votes behind this list. " }
                 code { "lanternway explain" } " shows each vote, and asks every authority."
             }
+        }
+    }
+}
+
+fn news(news: &News) -> Markup {
+    html! {
+        @if let Some(receipt) = &news.acknowledged {
+            p { "This authority gave a receipt for revision " (receipt.revision) " at " (receipt.at) ", which a coming list will show." }
+        }
+        @if let Some(refusal) = &news.refused {
+            p.warning { "This authority refused revision " (refusal.revision) " at " (refusal.at) ": " (refusal.cause) }
         }
     }
 }
@@ -116,6 +138,15 @@ mod tests {
 
     /// What a search finds when one vote, which has no opinions, led from `before` to `after`.
     fn page(before: Vec<Entry>, after: Vec<Entry>, query: &str) -> String {
+        page_with(before, after, query, |_| {})
+    }
+
+    fn page_with(
+        before: Vec<Entry>,
+        after: Vec<Entry>,
+        query: &str,
+        edit: impl FnOnce(&mut Body),
+    ) -> String {
         let net = testing::TestNetwork::new(
             lanternway_net::Clock::system().now(),
             Duration::from_secs(60),
@@ -123,6 +154,7 @@ mod tests {
         let parent = net.sign(net.body(Period(1), None, before));
         let mut body = net.body(Period(2), Some(&parent), after);
         body.params = [(PRODUCTION_RULES.name.parse().unwrap(), 1)].into();
+        edit(&mut body);
         let document = net.sign(body);
         let merged = Merged {
             votes: vec![(Seat(0), Vote::new(net.signers[0].certificate))],
@@ -136,7 +168,8 @@ mod tests {
             Some(&merged),
             query,
             1,
-            |_| None,
+            &[],
+            |_| News::default(),
             |_, _| None,
         )
         .into_string()
@@ -154,7 +187,8 @@ mod tests {
                 None,
                 "relay 127.",
                 number,
-                |_| None,
+                &[],
+                |_| News::default(),
                 |_, _| None,
             )
             .into_string()
@@ -195,6 +229,22 @@ mod tests {
             let page = page(vec![entry.clone()], Vec::new(), &query);
             assert!(page.contains("it was dropped with this document"), "{page}");
         }
+    }
+
+    #[test]
+    fn a_relay_that_was_dropped_earlier_is_said_to_have_been() {
+        let (id, period) = (testing::entry(0).id(), Period(1));
+        let left = [lanternway_format::admission::Left {
+            period,
+            entries: vec![(id, 7)],
+        }];
+        let page = page_with(Vec::new(), Vec::new(), &id.to_string(), |it| {
+            it.add_left(Period(0), &left)
+        });
+        assert!(
+            page.contains("it was dropped in period 1 or shortly before, with revision 7"),
+            "{page}"
+        );
     }
 
     #[test]

@@ -400,7 +400,15 @@ fn what_others_say_stays_text() {
         from: None,
         cause: hostile(),
     }];
-    let results = results::render(None, None, &hostile(), 1, |_| None, |_, _| None);
+    let results = results::render(
+        None,
+        None,
+        &hostile(),
+        1,
+        &[],
+        |_| Default::default(),
+        |_, _| None,
+    );
     let page = page::render(&status, None, &hostile(), Some(results), Duration::ZERO).into_string();
     assert_eq!(page.matches("&quot;&gt;&lt;b id=x&gt;").count(), 6);
     assert!(!page.contains("<b id=x"));

@@ -95,6 +95,9 @@ impl Relay {
             probes: agent.probe_log(),
         };
         self.condition.notes().stopped = None;
+        if !is_strict {
+            info!("this is relay {}", self.id());
+        }
         let documents = self.documents()?.clone();
         let shared = Shared { documents, ports };
         let prover = Prover::open(self.id(), self.folder.proofs(), self.key_proofs());

@@ -68,6 +68,17 @@ impl Report {
                 self.assessments.iter().filter(knows).map(witness),
             ))?;
         }
+        let mut receipts = Vec::new();
+        for witness in &self.assessments {
+            if let Some(receipt) = witness.assessment.acknowledged_upload {
+                let (authority, revision, at) = (&witness.authority, receipt.revision, receipt.at);
+                write!(
+                    f,
+                    "\n{authority} says it gave a receipt for revision {revision} at {at}, which a coming list will show"
+                )?;
+                receipts.push(receipt);
+            }
+        }
         for Witness {
             authority,
             assessment,
@@ -83,9 +94,18 @@ impl Report {
             if let Some(refused) = &assessment.refused_upload {
                 let (revision, at, cause) =
                     (refused.revision, refused.at, printable(&refused.cause));
+                // Nobody signs these, so one authority's word hides no other's.
+                let is_earlier = receipts
+                    .iter()
+                    .any(|it| it.at >= at && it.revision >= revision);
+                let when = if is_earlier {
+                    ", before that receipt"
+                } else {
+                    ""
+                };
                 write!(
                     f,
-                    "\n{authority} says it refused revision {revision} at {at}: {cause}"
+                    "\n{authority} says it refused revision {revision} at {at}{when}: {cause}"
                 )?;
             }
         }
