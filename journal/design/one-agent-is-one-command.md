@@ -23,6 +23,9 @@ A revision is therefore the time of its command, and may be far older than its d
 
 A first version still overtook a farewell that came two seconds after the start, since each of ten renewals signed one more revision. So an agent that meets a rival after its receipt signs nothing new until a list shows the rival or the refusals end.
 
+A tester, a model, then undid listed farewells in five more ways. A host still made a new agent for another `dir` or `identity_key`, and made the first only once a start had succeeded. So a section now keeps one `Command`, which holds its start and its last receipt.
+And an agent without a receipt couldn't date a farewell after a revocation, or took today's lead for that of its start. It now stands down when in doubt, and keeps the lead of its start.
+
 ## Revisions that are ahead of the time
 
 After a revocation a key's revisions are years ahead, and two folders can't order their commands by the time.

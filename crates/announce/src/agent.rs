@@ -1,5 +1,6 @@
 //! Keeps one relay or cache listed.
 
+mod command;
 mod scribe;
 mod signing;
 mod watching;
@@ -18,10 +19,11 @@ use lanternway_net::{Tcp, Transport, system_time};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub use self::command::Command;
+use self::command::{Memory, Sighting};
 use self::scribe::Scribe;
 use self::signing::Order;
 use self::watching::Coverage;
-use self::withdrawal::Sighting;
 use crate::listing::Truce;
 use crate::upload::{NoteFailure, upload_noting};
 use crate::{
@@ -74,7 +76,7 @@ pub struct Agent {
     margin: Margin,
     /// That of its first receipt. A farewell in another document is from before it was started.
     first_coverage: Option<Coverage>,
-    sighting: Option<Sighting>,
+    command: Command,
     first_choice: Box<Preference>,
     transport: Arc<dyn Transport>,
     probes: Arc<ProbeLog>,
@@ -109,7 +111,7 @@ impl Agent {
             changes: description.changes(),
             wanted: description.get(),
             signed: None,
-            order: Order::new(),
+            order: Order::default(),
             clock: ToldClock::default(),
             unreached: BTreeSet::new(),
             margin: Margin::default(),
@@ -120,7 +122,7 @@ impl Agent {
             key: Key::new(Arc::new(key)),
             description,
             first_coverage: None,
-            sighting: None,
+            command: Command::default(),
             first_choice: Box::new(|| None),
             transport: Arc::new(Tcp),
             probes: Arc::default(),
@@ -160,6 +162,20 @@ impl Agent {
             owners_trust: Some(Box::new(trust)),
             ..self
         }
+    }
+
+    /// Ranks it as this command, and not as one of its own. Any earlier agent of that must have ended.
+    #[must_use]
+    pub fn continuing(self, command: Command) -> Self {
+        Self { command, ..self }
+    }
+
+    fn memory(&self) -> Memory {
+        self.command.recall(self.wanted.profile.identity)
+    }
+
+    fn remember(&self, edit: impl FnOnce(&mut Memory)) {
+        self.command.remember(self.wanted.profile.identity, edit);
     }
 
     /// Opens connections with `transport` instead of directly.
@@ -265,6 +281,10 @@ impl Agent {
         newest: impl Fn() -> Option<Document>,
         mut report: impl FnMut(Event<'_>) -> ControlFlow<T>,
     ) -> T {
+        if let Some(why) = self.memory().stood_down {
+            let ControlFlow::Break(result) = self.stand_down(why, &newest, &mut report).await;
+            return result;
+        }
         loop {
             let outcome = match self.get_receipt(&newest, &mut report).await {
                 ControlFlow::Continue((own, from)) => {
@@ -491,11 +511,12 @@ impl Agent {
                 continue;
             }
             self.margin.end_by_receipt();
-            self.sighting.get_or_insert(Sighting {
+            let sighting = Sighting {
                 period: acknowledgement.listed_from,
                 height: acknowledgement.receipt.batch.height,
                 revision: None,
-            });
+            };
+            self.remember(|it| it.sighting = it.sighting.or(Some(sighting)));
             let coverage = self.coverage(acknowledgement.listed_from);
             self.first_coverage.get_or_insert(coverage);
             self.promised = Some(signed.descriptor().clone());

@@ -42,7 +42,7 @@ pub enum Event<'a> {
     },
     /// Another holder of its key has taken it out of use, so this agent uploads nothing more.
     Withdrawn(Period),
-    /// While it saw no documents, its entry was dropped, perhaps after a farewell. So it uploads nothing more.
+    /// While it saw no documents, it may have been taken out of use, and the list doesn't tell. So it uploads nothing more.
     MaybeWithdrawn(Period),
     /// A document shows that its key has been retired, so it can never be listed again.
     Retired(Period),
@@ -94,7 +94,7 @@ impl Event<'_> {
             ),
             Self::MaybeWithdrawn(period) => warn!(
                 period = period.0,
-                "it was dropped while this agent saw no lists, and may have been taken out of use with --leave; start this agent again to bring it back"
+                "it may have been taken out of use with --leave while this agent saw no lists; start this agent again to bring it back"
             ),
             Self::Retired(period) => {
                 error!(

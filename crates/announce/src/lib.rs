@@ -27,7 +27,7 @@ mod upload;
 mod vouching;
 
 pub use addresses::{AddressError, Addresses};
-pub use agent::Agent;
+pub use agent::{Agent, Command};
 pub use clock::ToldClock;
 pub use description::{Description, describe, set_addresses};
 pub use event::Event;

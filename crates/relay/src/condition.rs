@@ -88,7 +88,7 @@ impl Condition {
                 (notes.failure, notes.trouble) = (None, Some(trouble.into()));
             }
             Event::MaybeWithdrawn(_) => {
-                let trouble = "it was dropped while its agent saw no lists, perhaps after --leave; start it again to bring it back";
+                let trouble = "it may have been taken out of use with --leave while its agent saw no lists; start it again to bring it back";
                 (notes.failure, notes.trouble) = (None, Some(trouble.into()));
             }
             _ => {}

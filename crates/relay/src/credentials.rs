@@ -122,6 +122,11 @@ impl KeyFiles {
         is_there(&self.signing)
     }
 
+    /// Whether the relay has gone by a signing key, even if that file is missing for now.
+    pub fn are_from_offline(&self) -> bool {
+        self.has_signing_key() || is_there(&self.spare)
+    }
+
     /// A signing key goes before the identity key, so that it can be tried out before that is taken away. But it
     /// waits for a list whose `merge_version` takes it, since older authorities would fail its answers to probes.
     ///

@@ -58,6 +58,8 @@ pub(crate) struct Sources<'a> {
     pub identity: PublicKey,
     pub files: &'a KeyFiles,
     pub key: Option<&'a Path>,
+    /// Whether the operator may just have taken `key` away, as at a start.
+    pub is_key_new: bool,
     pub neighbours: &'a Neighbours,
     /// If not, a key that would be made is stood in for.
     pub may_write: bool,
@@ -74,7 +76,7 @@ impl Sources<'_> {
         let key = match (self.key, last) {
             (Some(path), _) if is_there(path) => Some(config::read_key(path)?),
             (Some(path), None) => Some(self.found(path)?),
-            (Some(path), Some(last)) if !self.files.has_signing_key() => {
+            (Some(path), Some(last)) if !self.files.are_from_offline() => {
                 return Err(RelayError::NoFamilyKey(path.into(), last.0.id()));
             }
             _ => None,
@@ -82,7 +84,8 @@ impl Sources<'_> {
         let statement = Descriptor::family_statement(self.network, self.identity);
         let given = key.map(|it| Consent(it.public(), it.sign(&statement)));
         // With offline keys, the last one may have come from a certificate that a renewal has left out.
-        match last.filter(|last| Some(*last) != given && self.files.has_signing_key()) {
+        let is_asked = !self.files.are_from_offline() && (given.is_some() || self.is_key_new);
+        match last.filter(|last| Some(*last) != given && !is_asked) {
             Some(last) => Err(RelayError::NoFamilyCertificate(
                 certificate.clone(),
                 last.0.id(),

@@ -10,6 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lanternway_announce::Command;
 use lanternway_files::config::{FileError, MAX_TOML_BYTES, read_text};
 use lanternway_files::create_private_dir;
 use lanternway_format::{Network, Word};
@@ -40,6 +41,8 @@ pub struct Host {
     neighbours: Neighbours,
     board: Arc<Board>,
     workers: BTreeMap<Word, Worker>,
+    /// Only adding a section starts its relay, however often its agent has to be made.
+    commands: BTreeMap<Word, Command>,
 }
 
 impl Host {
@@ -57,6 +60,7 @@ impl Host {
             config,
             network,
             workers: BTreeMap::new(),
+            commands: BTreeMap::new(),
         })
     }
 
@@ -128,6 +132,7 @@ impl Host {
         for (name, _) in (self.board.lock().rows).extract_if(.., |it, _| !wanted.contains_key(it)) {
             info!("relay {name} is no longer in the file, so its agent stops");
             self.workers.remove(&name);
+            self.commands.remove(&name);
         }
         // Every newcomer has its place before the first can take an address.
         let mut berths = BTreeMap::new();
@@ -154,6 +159,7 @@ impl Host {
                     shared: self.shared.clone(),
                     berth,
                     condition: condition.insert(Condition::default()).clone(),
+                    command: self.commands.entry(name.clone()).or_default().clone(),
                     margin: Margin::default(),
                     _alive: alive.clone(),
                 };

@@ -11,8 +11,8 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use lanternway_announce::{
-    Acknowledgement, Addresses, Agent, Description, Event, Identity, Margin, coming_document,
-    published_document,
+    Acknowledgement, Addresses, Agent, Command, Description, Event, Identity, Margin,
+    coming_document, published_document,
 };
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
@@ -61,6 +61,8 @@ pub struct Relay {
     capabilities: Capabilities,
     second_key: Option<PathBuf>,
     margin: Margin,
+    /// Without one, each of its methods is a command of its own.
+    command: Option<Command>,
 }
 
 /// One relay's standing among the others of its host.
@@ -162,6 +164,7 @@ impl Relay {
             capabilities: Capabilities::default(),
             second_key: None,
             margin: Margin::default(),
+            command: None,
         })
     }
 
@@ -171,11 +174,12 @@ impl Relay {
     }
 
     /// Makes it one of a host's relays. The host runs what they share, and reads `condition`.
-    pub(crate) fn within(self, host: Arc<Shared>, condition: Condition) -> Self {
+    pub(crate) fn within(self, host: Arc<Shared>, condition: Condition, command: Command) -> Self {
         condition.notes().identity = Some(self.identity);
         Self {
             documents: host.documents.clone().into(),
             host: Some(host),
+            command: Some(command),
             condition,
             ..self
         }
@@ -395,6 +399,7 @@ impl Relay {
     fn agent(&self, key: Arc<dyn Identity>, description: Description) -> Result<Agent, RelayError> {
         let last = self.folder.last(&self.network, self.identity)?;
         Ok(Agent::new(self.network.clone(), key, description)
+            .continuing(self.command.clone().unwrap_or_default())
             .prefer(self.authority.clone())
             .keeping(self.margin.clone())
             .trusting(self.documents()?.trust())

@@ -12,10 +12,10 @@ use std::time::Duration;
 use lanternway_format::admission::{Bar, Departures, Edition, MAX_DATE_ERROR};
 use lanternway_format::{
     AuthoritiesTime, Descriptor, Document, RelayCertificateError, SignedDescriptor, Standing,
-    Timestamp,
+    Timestamp, revision,
 };
 use lanternway_net::{SentFrom, system_time};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{Agent, Failure};
 use crate::clock::whole_seconds;
@@ -32,40 +32,24 @@ const MAX_AGE: Duration = Duration::from_secs(MAX_DATE_ERROR.as_secs() / 8);
 const LEAP: u32 = 64;
 
 /// Where an agent stands in its key's order.
+#[derive(Default)]
 pub(super) struct Order {
-    started: Instant,
-    /// When that was, by the authorities' last answer.
+    /// When its command started, by the authorities' last answer.
     pub start: Option<AuthoritiesTime>,
+    /// Whether it reached them at its start, and how many voidings there had been by then.
+    pub outset: Option<(bool, u32)>,
     /// Above each revision that its key is known to have signed.
     least: u32,
     /// The first that it signed.
     first: Option<u32>,
-    /// Those that it has signed since its last receipt, and that receipt's.
+    /// Those that it has signed since its last receipt.
     pub own: Vec<u32>,
-    /// The last for which it got a receipt.
-    pub acknowledged: Option<u32>,
     /// Whether it has a receipt that no earlier command can outrank.
     is_settled: bool,
     /// The revision that would get it one.
     leap: Option<u32>,
     /// Whether the last try, which came after a receipt, met a higher revision.
     has_later_rival: bool,
-}
-
-impl Order {
-    pub fn new() -> Self {
-        Self {
-            started: Instant::now(),
-            start: None,
-            least: 0,
-            first: None,
-            own: Vec::new(),
-            acknowledged: None,
-            is_settled: false,
-            leap: None,
-            has_later_rival: false,
-        }
-    }
 }
 
 impl Agent {
@@ -85,7 +69,7 @@ impl Agent {
     /// revisions could overtake that.
     pub(super) fn note_rivals(&mut self, error: &NoReceipt) -> bool {
         let is_vouched = error.conflicts().len() > self.trust.committee().liars();
-        self.order.has_later_rival = is_vouched && self.order.acknowledged.is_some();
+        self.order.has_later_rival = is_vouched && self.memory().acknowledged.is_some();
         self.order.has_later_rival
     }
 
@@ -115,7 +99,7 @@ impl Agent {
         let highest = (shown.max(self.rank()).max(self.order.first)).unwrap_or(0);
         let credible = (claims.iter().map(|it| own.max(*it)))
             .filter(|it| *it <= highest.saturating_add(self.margin_s()))
-            .filter(|_| self.order.acknowledged.is_none());
+            .filter(|_| self.memory().acknowledged.is_none());
         let passed = credible.max().max(shown.filter(|it| *it >= own));
         let above = passed.map_or(0, |it| it.saturating_add(1));
         self.order.least = self.order.least.max(above);
@@ -139,9 +123,9 @@ impl Agent {
         let (own, margin_s) = (signed.profile(), self.margin_s());
         let now = self.clock.now().map_or(u32::MAX, |it| it.revision);
         let last = signed.certificate().map_or(u32::MAX, |it| it.last_revision);
+        self.remember(|it| it.acknowledged = Some(own.revision));
         let order = &mut self.order;
-        (order.acknowledged, order.own) = (Some(own.revision), vec![own.revision]);
-        order.least = order.least.max(own.revision.saturating_add(1));
+        order.own.clear();
         let is_ahead = own.revision > now.saturating_add(margin_s + 1);
         let needs_leap = is_ahead && own.standing != Standing::Retired;
         order.is_settled |= !needs_leap || order.leap.take() == Some(own.revision);
@@ -165,7 +149,7 @@ impl Agent {
             Standing::Active => self.order.start,
             Standing::Leaving | Standing::Retired => self.clock.now(),
         };
-        time.filter(|_| self.order.acknowledged.is_none())
+        time.filter(|_| self.memory().acknowledged.is_none())
             .map(|it| it.revision)
     }
 
@@ -178,16 +162,27 @@ impl Agent {
     /// Asks once more if the answers lead to a committee that is new to us.
     pub(super) async fn ask_time(&mut self) -> Result<AuthoritiesTime, NoReceipt> {
         // An answer is behind no honest clock as of the question.
-        let age = self.order.started.elapsed();
+        let age = self.memory().started.elapsed();
         let heard = match self.ask_committee().await {
             Err(error) if succession::learn(&*self.transport, &mut self.trust, &error).await => {
                 self.ask_committee().await
             }
             outcome => outcome,
         }?;
+        // A voiding since the start must not lift it above later commands. Its file is from before the start.
+        let step_s = whole_seconds(revision::lead_of(1));
+        let told = heard
+            .time
+            .revision
+            .saturating_sub(revision::at(heard.time.time))
+            / step_s;
+        let filed = whole_seconds(revision::lead(self.trust.network())) / step_s;
+        let is_prompt = whole_seconds(age) <= self.margin_s();
+        let outset = (is_prompt, if is_prompt { told } else { filed });
+        let since = told.saturating_sub(self.order.outset.get_or_insert(outset).1);
         self.order.start = Some(AuthoritiesTime {
             time: heard.time.time - age,
-            revision: heard.time.revision.saturating_sub(whole_seconds(age)),
+            revision: (heard.time.revision - since * step_s).saturating_sub(whole_seconds(age)),
         });
         self.clock.set(heard.time);
         self.unreached = heard.unreached;
@@ -203,7 +198,8 @@ impl Agent {
         now: AuthoritiesTime,
     ) -> Result<SignedDescriptor, RelayCertificateError> {
         let margin = AuthoritiesTime::margin(self.trust.network().schedule());
-        let least = self.order.least.max(self.wanted.profile.revision);
+        let next = (self.memory().acknowledged).map_or(0, |it| it.saturating_add(1));
+        let least = self.order.least.max(self.wanted.profile.revision).max(next);
         let revision = (self.order.leap.or(self.rank())).map_or(least, |it| it.max(least));
         // The revision to pass was signed a moment ago, or by faster clocks. If it is further ahead, the key counts on.
         let wait = Some(now.until(revision)).filter(|it| *it <= margin + Duration::from_secs(1));

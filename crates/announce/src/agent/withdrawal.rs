@@ -4,22 +4,12 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use lanternway_format::admission::Departures;
-use lanternway_format::{Document, Height, Period, Standing};
+use lanternway_format::{Document, Height, Standing, revision};
 
 use super::Agent;
+use super::command::{Reason, Sighting};
+use crate::clock::whole_seconds;
 use crate::{Event, listing};
-
-/// Makes the event that says why, given the period of a document.
-pub(super) type Reason = fn(Period) -> Event<'static>;
-
-/// The last document in which no farewell had come.
-#[derive(Clone, Copy)]
-pub(super) struct Sighting {
-    pub period: Period,
-    pub height: Height,
-    /// The key's revision there.
-    pub revision: Option<u32>,
-}
 
 impl Agent {
     /// Why this document ends its uploads, if it does.
@@ -33,35 +23,65 @@ impl Agent {
         if own.standing != Standing::Active || !is_covered {
             return None;
         }
-        let body = document.body();
-        if let Some(entry) = body.entry(&own.identity) {
-            let has_left = entry.profile.standing == Standing::Leaving;
-            return (has_left && self.is_later(entry.profile.revision)).then_some(Event::Withdrawn);
-        }
-        // A `left` line doesn't say whether its entry was a farewell. And once that line is forgotten, nothing does.
-        let (departures, sighting) = (Departures::of(body), self.sighting);
-        let may_have_left = match departures.revision(own.identity.id()) {
-            Some(last) => {
-                let is_known = self.order.own.contains(&last)
-                    || sighting.is_some_and(|it| it.revision == Some(last));
-                !is_known && self.is_later(last)
-            }
-            None => sighting.is_some_and(|it| departures.may_miss_stay(body, it.period, it.height)),
+        let (body, memory) = (document.body(), self.memory());
+        let departures = Departures::of(body);
+        let entry = body.entry(&own.identity).map(|it| &it.profile);
+        let last = (entry.map(|it| it.revision)).or(departures.revision(own.identity.id()));
+        let Some(last) = last else {
+            // Once its `left` line is forgotten, nothing tells of a farewell.
+            let seen = memory.sighting.or_else(|| self.sighting_at_start())?;
+            let is_unknown = departures.may_miss_stay(body, seen.period, seen.height);
+            return is_unknown.then_some(Event::MaybeWithdrawn);
         };
-        may_have_left.then_some(Event::MaybeWithdrawn)
+        let is_known = memory.sighting.is_some_and(|it| it.revision == Some(last));
+        match entry.map(|it| it.standing) {
+            Some(Standing::Leaving) if !is_known => self.follows_start(last, document),
+            Some(_) => None,
+            // A `left` line doesn't say whether its entry was a farewell.
+            None if is_known
+                || self.order.own.contains(&last)
+                || memory.acknowledged == Some(last) =>
+            {
+                None
+            }
+            None => (self.follows_start(last, document)).and(Some(Event::MaybeWithdrawn)),
+        }
     }
 
-    /// Whether another command that has this revision came after the agent's start.
-    fn is_later(&self, revision: u32) -> bool {
-        match (self.order.acknowledged, self.order.start, self.clock.now()) {
-            (Some(own), ..) => revision >= own,
-            // Starting the agent is how a relay returns, and a revision that is ahead of the time tells no time.
-            (None, Some(start), Some(now)) => {
-                revision > start.revision.saturating_add(self.margin_s())
-                    && revision <= now.revision
-            }
-            (None, ..) => false,
+    /// A relay that has never had a receipt has had no farewell to forget.
+    fn sighting_at_start(&self) -> Option<Sighting> {
+        let start = self.order.start.filter(|_| self.promised.is_some())?;
+        Some(Sighting {
+            period: self.trust.network().schedule().period_at(start.time),
+            height: Height::ZERO,
+            revision: None,
+        })
+    }
+
+    /// Why to stand down for a farewell of this revision in `document`, unless that came before the start. Starting
+    /// the agent is how a relay returns.
+    fn follows_start(&self, revision: u32, document: &Document) -> Option<Reason> {
+        if let Some(own) = self.memory().acknowledged {
+            return (revision >= own).then_some(Event::Withdrawn);
         }
+        let (start, now) = self.order.start.zip(self.clock.now())?;
+        if revision < self.wanted.profile.revision {
+            return None;
+        }
+        if revision <= now.revision.saturating_add(self.margin_s()) {
+            // It may have been signed under any lead so far.
+            let age_s = now.revision.saturating_sub(revision) % whole_seconds(revision::lead_of(1));
+            let is_later = age_s + self.margin_s() < whole_seconds(now.time.since(start.time));
+            return is_later.then_some(Event::Withdrawn);
+        }
+        // One that is ahead tells no time, so only its document does. An agent that was in touch at its start would
+        // have its receipt by now, had the farewell not been waiting for a list.
+        let round = self.trust.network().schedule().round_at(start.time);
+        let last_earlier = match self.order.outset {
+            Some((true, _)) => round.next().next(),
+            _ => round,
+        };
+        (document.period() > last_earlier).then_some(Event::MaybeWithdrawn)
     }
 
     /// Stands down if this document calls for that.
@@ -72,21 +92,26 @@ impl Agent {
         report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
         if let Some(why) = self.stand_down_for(document) {
+            self.remember(|it| it.stood_down = Some(why));
             match self.stand_down(why, newest, report).await? {}
         }
-        if self.first_coverage.is_some_and(|it| it.includes(document)) {
-            self.sighting = Some(Sighting {
-                period: document.period(),
+        let is_covered = self.first_coverage.is_none_or(|it| it.includes(document));
+        if let Some(start) = self.order.start.filter(|_| is_covered) {
+            // Its owner's list may be from long before the start, and no farewell of that time counts.
+            let started_in = self.trust.network().schedule().period_at(start.time);
+            let sighting = Sighting {
+                period: document.period().max(started_in),
                 height: document.body().height,
                 revision: listing::revision(document, &self.wanted.profile.identity),
-            });
+            };
+            self.remember(|it| it.sighting = Some(sighting));
         }
         ControlFlow::Continue(())
     }
 
     /// Uploads nothing more, and says why in each period. It doesn't end, because a supervisor
     /// would start it again, and that would undo what the operator asked for.
-    async fn stand_down<T>(
+    pub(super) async fn stand_down<T>(
         &self,
         why: Reason,
         newest: &impl Fn() -> Option<Document>,

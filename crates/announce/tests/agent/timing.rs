@@ -32,6 +32,7 @@ struct World {
     /// The answer to an upload, by seat and by how far its revision is from the start.
     script: fn(u16, i64) -> Answer,
     published: Option<Document>,
+    lead_s: u32,
     /// Each upload, with the true time at which it came.
     uploads: Arc<Mutex<Vec<(Descriptor, Timestamp)>>>,
 }
@@ -51,6 +52,7 @@ impl World {
             passing: |world, _, seat, nonce| Some(world.tell(seat, nonce)),
             script: |_, _| GOOD,
             published: None,
+            lead_s: 0,
             uploads: Arc::default(),
         }
     }
@@ -80,7 +82,7 @@ impl World {
         let (list, network) = (self.published.as_ref().map(|it| it.id()), &self.net.network);
         let told = ToldTime {
             time,
-            lead_s: 0,
+            lead_s: self.lead_s,
             in_use: list.map_or(Period(0), |it| it.period),
         };
         Response::new(Full::from(told.sign(network, signer, &nonce)))
@@ -501,21 +503,48 @@ async fn no_change_or_renewal_of_a_running_agent_outranks_a_later_farewell() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn an_agent_that_was_cut_off_from_its_start_yields_to_a_farewell_since() {
+/// Whether an agent stands down for a listed farewell of these seconds, if it first reaches the authorities two minutes
+/// after its start. They have so many voidings that its file lacks.
+async fn yields_to<const FAREWELL_S: u32>(voidings: usize) -> bool {
     let mut world = World::new();
-    world.script = |_, _| Answer::Conflict(30);
+    world.lead_s = revision::lead_of(voidings).as_secs() as u32;
+    world.script = |_, seconds| match seconds <= FAREWELL_S.into() {
+        true => Answer::Conflict(FAREWELL_S),
+        false => GOOD,
+    };
     let mut left = testing::entry(0);
-    (left.profile.standing, left.profile.revision) = (Standing::Leaving, world.revision(30));
-    let list = world.net.sign(world.net.body(Period(5), None, vec![left]));
+    (left.profile.standing, left.profile.revision) =
+        (Standing::Leaving, world.revision(FAREWELL_S.into()));
+    let list = world.net.sign(world.net.body(Period(7), None, vec![left]));
     let agent = world.agent(0);
-    tokio::time::sleep(mock::PERIOD).await;
+    tokio::time::sleep(2 * mock::PERIOD).await;
     let report = |event: Event<'_>| match event {
         Event::Failed { .. } => ControlFlow::Continue(()),
-        other => ControlFlow::Break(matches!(other, Event::Withdrawn(_))),
+        Event::Withdrawn(_) | Event::MaybeWithdrawn(_) => ControlFlow::Break(true),
+        _ => ControlFlow::Break(false),
     };
     let outcome = agent.run_within(mock::PERIOD, || Some(list.clone()), report);
-    assert_eq!((outcome.await, world.signed()), (Some(true), vec![0]));
+    outcome.await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_agent_that_was_cut_off_from_its_start_yields_to_a_farewell_since() {
+    for voidings in [0, 1] {
+        assert!(yields_to::<30>(voidings).await && !yields_to::<0>(voidings).await);
+    }
+    assert!(yields_to::<9_000_000>(0).await);
+    // Its file is out of date, and the farewell is from its very start.
+    assert!(!yields_to::<{ 366 * 86_400 }>(1).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_agent_that_continues_a_command_signs_just_above_its_receipt() {
+    let (world, command) = (World::new(), lanternway_announce::Command::default());
+    for expected in [0, 1] {
+        tokio::time::sleep(mock::PERIOD).await;
+        let agent = world.agent(0).continuing(command.clone());
+        assert_eq!(world.first_try(agent).await, Ok(expected));
+    }
 }
 
 /// The first command gets no receipt, or one for its first upload alone. The next has only the list.

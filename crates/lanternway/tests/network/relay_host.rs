@@ -275,7 +275,12 @@ fn a_farewell_outlasts_renewals_and_reloads() {
     for (bandwidth, listen) in [(71, "127.0.0.1:0"), (72, "localhost:0")] {
         succeed(net.dir(), renew);
         let changes = format!("bandwidth = {bandwidth}\nlisten = '{listen}'\n");
-        host.rewrite(&format!("[relay.a]\n{changes}[relay.b]\n{changes}"));
+        // That one's folder is opened anew, under another name.
+        let link = format!("link{bandwidth}");
+        std::os::unix::fs::symlink("host/a", host.path(&link)).unwrap();
+        host.rewrite(&format!(
+            "[relay.a]\ndir = '{link}'\n{changes}[relay.b]\n{changes}"
+        ));
         host.await_entry("b", |it| it.bandwidth == bandwidth && it.is_usable());
         host.await_page("/health/a", 503, "taken out of use with --leave");
     }
@@ -300,6 +305,17 @@ fn a_renewal_that_goes_wrong_costs_a_relay_neither_its_use_nor_its_family() {
     await_some("a spare", || {
         fs::metadata(dir.join("host/a/signing.key.spare")).ok()
     });
+    for name in ["signing.key", "family.cert"] {
+        fs::rename(dir.join("host/a").join(name), dir.join(name)).unwrap();
+    }
+    host.await_page("/health/a", 503, "it is missing");
+    host.rewrite("[relay.a]\nbandwidth = 70");
+    assert_eq!(
+        host.await_entry("a", |it| it.bandwidth == 70)
+            .profile
+            .family,
+        family
+    );
     drop(host);
     let day = std::time::Duration::from_secs(86_400);
     let clocks = [

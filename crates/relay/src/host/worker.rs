@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use lanternway_announce::Command;
 use lanternway_format::{Network, Word};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{error_span, info};
@@ -37,6 +38,7 @@ pub(super) struct Job {
     pub shared: Arc<Shared>,
     pub berth: Arc<Berth>,
     pub condition: Condition,
+    pub command: Command,
     pub margin: Margin,
     pub _alive: Alive,
 }
@@ -72,7 +74,7 @@ impl Worker {
         })
     }
 
-    /// Whether it can go on with this section, or with a faulty one. Another folder or key is another relay.
+    /// Whether it can go on with this section, or with a faulty one. Another folder or key file must be opened anew.
     pub fn can_take(&self, new: Option<&RelayConfig>) -> bool {
         let is_same_relay = |new: &RelayConfig| {
             let own = self.config.as_ref().map(|it| it.borrow());
@@ -148,7 +150,11 @@ impl Job {
         let key = configs.borrow().identity_key.clone();
         let relay = Relay::open(self.network.clone(), &self.dir, key.as_deref(), true)?
             .at(self.berth.clone())
-            .within(self.shared.clone(), self.condition.clone())
+            .within(
+                self.shared.clone(),
+                self.condition.clone(),
+                self.command.clone(),
+            )
             .keeping(self.margin.clone());
         let report = |it: Outcome| {
             info!(

@@ -117,7 +117,7 @@ impl Relay {
 
     fn renew_family(&self, live: &Live, settings: &Settings) -> Result<(), RelayError> {
         let last = Consent::of(&live.description.get());
-        let family = self.family(settings, last)?;
+        let family = self.family(settings, false, last)?;
         live.description.edit(|it| Consent::put(family, it));
         Ok(())
     }
@@ -125,6 +125,7 @@ impl Relay {
     pub(super) fn family(
         &self,
         settings: &Settings,
+        is_key_new: bool,
         last: Option<Consent>,
     ) -> Result<Option<Consent>, RelayError> {
         let neighbours = self.berth.as_ref().map(|it| it.neighbours.clone());
@@ -133,6 +134,7 @@ impl Relay {
             identity: self.identity,
             files: &self.files,
             key: settings.family_key.as_deref(),
+            is_key_new,
             neighbours: &neighbours.unwrap_or_default(),
             may_write: self.folder.is_held(),
         };

@@ -77,7 +77,9 @@ impl Relay {
         let ports = (self.host.as_ref()).map_or_else(Ports::new, |it| it.ports.clone());
         let config = configs.borrow_and_update().clone();
         let port = Port::open(&ports, &config.settings.listen).await?;
-        let mut setup = self.set_up(config, port.address, last.as_ref()).await?;
+        let mut setup = self
+            .set_up(config, port.address, last.as_ref(), None)
+            .await?;
         if let Some(fault) = setup.family_fault.take_if(|_| is_strict) {
             return Err(fault);
         }
@@ -127,7 +129,7 @@ impl Relay {
                 never = setup.addresses.follow(description) => match never {},
                 never = follow_keys(keys, description, &live.probes, period) => match never {},
                 Err(error) = self.follow_credentials(live, &config.settings) => return Err(error),
-                next = self.next_setup(&mut configs, description, (ports, &mut port)) => next,
+                next = self.next_setup(&mut configs, (description, &config.settings), (ports, &mut port)) => next,
             };
             description.edit(|it| {
                 let (revision, published) = (it.profile.revision, it.published);
@@ -141,7 +143,7 @@ impl Relay {
     async fn next_setup(
         &self,
         configs: &mut watch::Receiver<RelayConfig>,
-        description: &Description,
+        (description, running): (&Description, &Settings),
         (ports, port): (&Ports, &mut Option<Port>),
     ) -> Setup {
         let changed = async |configs: &mut watch::Receiver<_>| {
@@ -156,7 +158,9 @@ impl Relay {
             let attempt = async {
                 let new = Port::replacing(port, ports, &config.settings.listen).await?;
                 let last = description.get();
-                let setup = self.set_up(config, new.address, Some(&last)).await?;
+                let setup = self
+                    .set_up(config, new.address, Some(&last), Some(running))
+                    .await?;
                 *port = Some(new);
                 Ok::<_, RelayError>(setup)
             };
@@ -180,7 +184,7 @@ impl Relay {
         listening: SocketAddr,
     ) -> Result<Vec<String>, RelayError> {
         let last = self.last_unless_retired()?;
-        let setup = self.set_up(config, listening, last.as_ref()).await?;
+        let setup = self.set_up(config, listening, last.as_ref(), None).await?;
         let unread = (self.files.has_signing_key()).then(|| {
             self.files
                 .read(&self.network, Some(self.identity), None)
@@ -213,8 +217,10 @@ impl Relay {
         config: RelayConfig,
         listening: SocketAddr,
         last: Option<&Descriptor>,
+        running: Option<&Settings>,
     ) -> Result<Setup, RelayError> {
         let settings = &config.settings;
+        let is_key_new = running.is_none_or(|it| it.family_key != settings.family_key);
         if let Some(name) = config.authority.as_ref().filter(|_| self.folder.is_held()) {
             self.check_authority(name).await?;
         }
@@ -233,7 +239,7 @@ impl Relay {
         }
         (descriptor.profile.onion_key, descriptor.profile.extras) = self.read_keys(&config)?;
         let last = last.and_then(Consent::of);
-        let (family, family_fault) = match self.family(settings, last) {
+        let (family, family_fault) = match self.family(settings, is_key_new, last) {
             Ok(family) => (family, None),
             Err(fault) if last.is_some() => (last, Some(fault)),
             Err(fault) => return Err(fault),

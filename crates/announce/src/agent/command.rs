@@ -1,0 +1,76 @@
+//! What outlasts an agent that must be made anew, though its operator hasn't asked for a start.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use lanternway_format::{Height, Period, PublicKey};
+use tokio::time::Instant;
+
+use crate::Event;
+
+/// One start by an operator, which ranks at the moment when this is made. Clones share it.
+///
+/// An owner whose agent can't start at once, or must be replaced, [gives each](crate::Agent::continuing) the same.
+#[derive(Clone)]
+pub struct Command {
+    made: Instant,
+    memories: Arc<Mutex<BTreeMap<PublicKey, Memory>>>,
+}
+
+/// Makes the event that says why an agent stands down, given the period of a document.
+pub(super) type Reason = fn(Period) -> Event<'static>;
+
+/// What a command knows of its place among one key's commands.
+#[derive(Clone, Copy)]
+pub(super) struct Memory {
+    pub started: Instant,
+    /// The last revision for which it got a receipt.
+    pub acknowledged: Option<u32>,
+    pub sighting: Option<Sighting>,
+    pub stood_down: Option<Reason>,
+}
+
+/// The last document in which no later farewell had come.
+#[derive(Clone, Copy)]
+pub(super) struct Sighting {
+    pub period: Period,
+    pub height: Height,
+    /// The key's revision there.
+    pub revision: Option<u32>,
+}
+
+impl Default for Command {
+    fn default() -> Self {
+        Self {
+            made: Instant::now(),
+            memories: Arc::default(),
+        }
+    }
+}
+
+impl Command {
+    /// To give it a further identity is to start that one.
+    pub(super) fn recall(&self, identity: PublicKey) -> Memory {
+        let mut memories = self.memories();
+        let started = match memories.is_empty() {
+            true => self.made,
+            false => Instant::now(),
+        };
+        *memories.entry(identity).or_insert(Memory {
+            started,
+            acknowledged: None,
+            sighting: None,
+            stood_down: None,
+        })
+    }
+
+    pub(super) fn remember(&self, identity: PublicKey, edit: impl FnOnce(&mut Memory)) {
+        let mut memory = self.recall(identity);
+        edit(&mut memory);
+        self.memories().insert(identity, memory);
+    }
+
+    fn memories(&self) -> MutexGuard<'_, BTreeMap<PublicKey, Memory>> {
+        self.memories.lock().expect("no holder panics")
+    }
+}
