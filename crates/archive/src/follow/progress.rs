@@ -15,6 +15,10 @@ use super::turns::{Turns, Waits};
 use super::wants::{Gap, Want, gaps};
 use crate::Catalog;
 
+/// After so many failures in a row, a source counts as asked for everything. Each failure costs it a tick, so one that
+/// is down would otherwise keep `/health` and the tables waiting for hours after a start.
+const FAILURES_OF_THE_DOWN: u32 = 3;
+
 pub struct Progress {
     /// What a client knows that holds the store's newest list.
     pub trust: Trust,
@@ -30,6 +34,8 @@ pub struct Progress {
     first_due: Option<Period>,
     searches: HashMap<Want, Search>,
     turns: Turns,
+    /// How many of each source's requests have failed since it last answered one.
+    failures: HashMap<Endpoint, u32>,
     /// The period of each source's newest list, whose signatures are good.
     offered: HashMap<Endpoint, Period>,
 }
@@ -58,6 +64,7 @@ impl Progress {
             first_due: None,
             searches: HashMap::new(),
             turns: Turns::default(),
+            failures: HashMap::new(),
             offered: HashMap::new(),
         }
     }
@@ -169,11 +176,18 @@ impl Progress {
     /// Notes that a source has sent the whole of what it was asked for, or else that another was quicker.
     pub fn note_met(&mut self, source: &Endpoint, is_whole: bool, now: Instant) {
         self.turns.end(source, is_whole, now);
+        self.failures.remove(source);
     }
 
     /// Notes that a source has denied having it, or else has failed.
     pub fn note_miss(&mut self, want: Want, source: &Endpoint, is_denial: bool, at: Instant) {
         self.turns.end(source, false, at);
+        let failures = self.failures.entry(source.clone()).or_default();
+        *failures = if is_denial {
+            0
+        } else {
+            failures.saturating_add(1)
+        };
         let before = self.miss(want, source).map_or(0, |miss| miss.denials);
         let denials = if is_denial { before + 1 } else { 0 };
         if let Some(search) = self.searches.get_mut(&want) {
@@ -202,9 +216,7 @@ impl Progress {
     /// A quorum will do, or one that is down would hold up tables after every outage.
     pub fn unasked(&self, periods: RangeInclusive<Period>) -> Option<Period> {
         let is_unasked = |want: &Want| {
-            let asked = self
-                .authorities()
-                .filter(|it| self.miss(*want, it).is_some());
+            let asked = self.authorities().filter(|it| self.was_asked(*want, it));
             asked.count() < self.trust.committee().quorum()
         };
         let kept = self.gaps.iter().take_while(|gap| gap.lists_left.is_some());
@@ -222,7 +234,12 @@ impl Progress {
     }
 
     fn has_asked_all(&self, want: Want) -> bool {
-        (self.sources().iter()).all(|source| self.miss(want, source).is_some())
+        self.sources().iter().all(|it| self.was_asked(want, it))
+    }
+
+    fn was_asked(&self, want: Want, source: &Endpoint) -> bool {
+        self.miss(want, source).is_some()
+            || self.failures.get(source) >= Some(&FAILURES_OF_THE_DOWN)
     }
 
     /// The lists, and the votes that authorities should still have, for which it is searching. The most urgent come

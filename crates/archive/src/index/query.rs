@@ -18,7 +18,7 @@ const MAX_QUERY_BYTES: usize = 2048;
 #[derive(Clone, Debug)]
 pub struct Query {
     pub(crate) id: Option<Fingerprint>,
-    pub(super) is_listed: bool,
+    pub(crate) is_listed: bool,
     flags: Flags,
     family: Option<Fingerprint>,
     range: Option<IpNet>,

@@ -2,6 +2,7 @@
 
 use http::StatusCode;
 use lanternway_format::{Flags, Period, Schedule};
+use lanternway_net::system_time;
 use lanternway_net::wire::{STYLE_PATH, document_path};
 use maud::{DOCTYPE, Markup, html};
 
@@ -19,11 +20,16 @@ const FIELDS: [(&str, &str); 5] = [
     ("family", "Family"),
     ("id", "Id"),
 ];
+/// No contact is longer. A longer query would be refused before the page could say why.
+const MAX_FIELD_LETTERS: usize = 256;
 const MAX_ROWS_OF_CHANGES: usize = 50;
 
 pub fn render(shared: &Shared, query: &str) -> (StatusCode, Markup) {
     let mut parsed = query.parse::<Query>();
     let is_about_one = parsed.as_ref().is_ok_and(|it| it.id.is_some());
+    let is_among_listed = parsed
+        .as_ref()
+        .is_ok_and(|it| it.id.is_none() && it.is_listed);
     let mut until = Period(u64::MAX);
     if let Ok(parsed) = &mut parsed {
         parsed.history = if is_about_one { MAX_CHANGES } else { 0 };
@@ -43,7 +49,7 @@ pub fn render(shared: &Shared, query: &str) -> (StatusCode, Markup) {
             }
             body {
                 h1 { a href="/" { "Archive of " (network.file().name) } }
-                p.note { (summary) " " a href=(SUMMARY_PATH) { "Details" } }
+                p.note { "As of " (system_time()) ": " (summary) " " a href=(SUMMARY_PATH) { "Details" } }
                 p.note { "As CSV: " a href=(TOTALS_TABLE_PATH) { "totals over time" } " · " a href=(RELAYS_TABLE_PATH) { "all relays" } }
                 @for problem in &summary.problems { p.problem { "Problem: " (problem) "." } }
                 // With the id left in it, no further search would find anything.
@@ -56,6 +62,9 @@ pub fn render(shared: &Shared, query: &str) -> (StatusCode, Markup) {
                             @match &found.relays[..] {
                                 [relay] if is_about_one => (history(relay, found.period.min(until), network.schedule())),
                                 _ => (table(found, query)),
+                            }
+                            @if found.relays.is_empty() && is_among_listed {
+                                p { a href=(link(query, "listed", false)) { "Search the former relays" } }
                             }
                             p { a href={ (RELAYS_PATH) "?" (query) } { "JSON" } }
                         }
@@ -77,7 +86,7 @@ fn form(query: &str) -> Markup {
     };
     html! {
         form action="/" role="search" {
-            @for (name, label) in FIELDS { label { (label) input name=(name) value=(given(name)); } }
+            @for (name, label) in FIELDS { label { (label) input name=(name) maxlength=(MAX_FIELD_LETTERS) value=(given(name)); } }
             label { "Flag" select name="flag" {
                 option value="" { "any" }
                 @for flag in Flags::NAMES { option selected[given("flag") == flag] { (flag) } }

@@ -341,3 +341,16 @@ fn failed_reads_deny_nothing_and_are_forgotten_as_soon_as_the_disk_is_well() {
         assert_eq!(scene.get("/health").status(), 200);
     }
 }
+
+#[test]
+fn the_page_says_when_it_was_made_and_points_to_the_former_relays() {
+    let scene = Scene::new();
+    scene.add(CHAIN);
+    let page = |path| String::from_utf8(scene.get(path).into_body().into()).unwrap();
+    let (listed, link) = (
+        page("/?nickname=relay3"),
+        "/?nickname=relay3&amp;listed=false",
+    );
+    assert!(listed.contains(link) && listed.contains("As of 20") && listed.contains("maxlength"));
+    assert!(page("/?nickname=relay3&listed=false").contains(">relay3</a>"));
+}

@@ -145,6 +145,12 @@ fn list_in_use(shared: &Shared, at: Option<Period>) -> Result<Document, Refusal>
         .last()
         .ok_or(not_found("this archive has no list".into()))?;
     let at = at.unwrap_or(newest.period);
+    if at == Period(0) {
+        let start = schedule.valid_after(Period(1));
+        return Err(not_found(format!(
+            "no list was in use before the network began, at {start}"
+        )));
+    }
     let latest = catalog.earlier(Period(at.0.saturating_add(1)));
     ensure_none_hides(shared, latest.map_or(at, Period::next)..=at)?;
     let next = chain.get(chain.partition_point(|it| it.period <= at));

@@ -225,6 +225,16 @@ fn compare_entries<'a>(old: &'a Shown, new: &'a Shown) -> Entries<'a> {
         }
     }
     entries.removed = gone.into_values().collect();
+    // One annex is too few to compare its fields, but it names its own rows.
+    let [old_names, new_names] = [old, new].map(|it| {
+        BTreeMap::from_iter(
+            it.rows(true)
+                .filter_map(|row| Some((row.id, row.nickname?))),
+        )
+    });
+    let name = |id: Fingerprint| new_names.get(&id).or(old_names.get(&id)).copied();
+    (entries.added.iter_mut().chain(&mut entries.removed)).for_each(|it| it.nickname = name(it.id));
+    (entries.changed.iter_mut()).for_each(|it| it.nickname = name(it.id));
     entries
 }
 

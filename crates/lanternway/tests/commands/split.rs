@@ -237,3 +237,17 @@ fn show_pairs_the_relays_of_two_maps_by_address_though_their_ranks_shift() {
         json!({ "weight": { "old": 1, "new": 2 } })
     );
 }
+
+#[test]
+fn show_has_the_nicknames_of_whichever_list_has_its_annex() {
+    let sides = Side::both();
+    let folder = folder(&sides);
+    fs::write(
+        folder.path().join("b.annex"),
+        sides[1].sign(3..9).annex_text(),
+    )
+    .unwrap();
+    let shown = succeed(folder.path(), "show a b");
+    assert_eq!(shown["added"][0]["nickname"], "relay2");
+    assert_eq!(shown["removed"][0]["nickname"], Value::Null);
+}

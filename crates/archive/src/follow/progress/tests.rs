@@ -184,3 +184,19 @@ fn a_stall_is_no_sign_of_a_slow_link() {
     progress.note_miss(gap.want, source, false, start + 3 * PERIOD);
     assert_eq!(progress.turns.usual_time(source), 2 * TICK);
 }
+
+#[test]
+fn a_source_that_is_down_keeps_no_search_open_until_it_answers_again() {
+    let ((mut progress, sources), now) = (without_votes(), Instant::now());
+    for source in &sources[1..] {
+        miss_all(&mut progress, source, true, now);
+    }
+    let overdue = [false, false, false, true]
+        .into_iter()
+        .zip(progress.gaps.clone());
+    let overdue = overdue.map(|(is_denial, gap)| {
+        progress.note_miss(gap.want, &sources[0], is_denial, now);
+        progress.overdue().count()
+    });
+    assert_eq!(Vec::from_iter(overdue), [58, 57, 0, 55]);
+}

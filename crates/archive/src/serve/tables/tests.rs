@@ -139,6 +139,8 @@ fn a_date_gives_the_list_in_use_and_never_the_one_before_a_hole() {
             "{query}"
         );
     }
+    let (_, cause) = relays(&scene.shared, "at=2027-01-03").unwrap_err();
+    assert!(cause.contains("before the network began"), "{cause}");
     assert_eq!(
         relays(&scene.shared, "limit=5").unwrap_err().0,
         StatusCode::BAD_REQUEST
