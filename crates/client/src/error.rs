@@ -140,7 +140,7 @@ impl fmt::Display for NoList {
             f.write_str("; the servers send a newer format, so this release of Lanternway is probably too old: upgrade it")?;
         }
         if self.suggests_outdated_network_file() {
-            f.write_str("; no server of this network was reached, so if this machine is online, its network file is outdated or wrong")?;
+            f.write_str("; no server of this network was reached, so if this machine is online and any proxy works, its network file is outdated or wrong")?;
         }
         let mut lines: Vec<_> = self.faults.iter().map(Fault::to_string).collect();
         lines.dedup();

@@ -23,7 +23,9 @@ impl Geography {
     ) -> Result<Self, MmdbError> {
         let countries = table(Bytes::from_owner(file), |record| {
             let code = text(record, &path!["country", "iso_code"]);
-            code.or_else(|| text(record, &path!["country_code"]))?
+            let code = code.or_else(|| text(record, &path!["country_code"]));
+            // That is the code in IPinfo's older files, and the name in its newer ones.
+            code.or_else(|| text(record, &path!["country"]))?
                 .parse()
                 .ok()
         })?;

@@ -4,9 +4,11 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::str::FromStr;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::time::timeout;
 use crate::{Connecting, Endpoint, Host, Stream, Tcp, Transport};
 
 const VERSION: u8 = 5;
@@ -18,6 +20,8 @@ const IPV4: u8 = 1;
 const NAME: u8 = 3;
 const IPV6: u8 = 4;
 const DEFAULT_PORT: u16 = 1080;
+/// A proxy greets and logs in by itself, so a silence then is its own, and not the server's or a circuit's.
+const LOGIN_LIMIT: Duration = Duration::from_secs(5);
 
 /// Connections through a SOCKS5 proxy. The proxy always resolves names, so no lookup leaks.
 ///
@@ -98,7 +102,8 @@ impl Transport for Socks5 {
             move |cause| io::Error::new(kind, format!("SOCKS5 proxy {}: {cause}", self.proxy))
         };
         Box::pin(async move {
-            let logged_in = self.log_in().await;
+            let logged_in = timeout(LOGIN_LIMIT, self.log_in()).await;
+            let logged_in = logged_in.unwrap_or_else(|_| fail("it doesn't answer"));
             let mut stream = logged_in.map_err(blame(ErrorKind::NotConnected))?;
             let opened = open(&mut stream, server).await;
             opened.map_err(blame(ErrorKind::Other))?;

@@ -6,6 +6,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use lanternway_format::Timestamp;
+use rustls::CertificateError::{ExpiredContext, NotValidYetContext};
 use rustls::ClientConfig;
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
@@ -119,6 +120,12 @@ fn provider() -> Arc<CryptoProvider> {
 
 fn explain(error: io::Error) -> io::Error {
     let meaning = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(NotValidYetContext { .. })) => {
+            "its TLS certificate is refused as not valid yet, so this machine's clock is probably behind"
+        }
+        Some(rustls::Error::InvalidCertificate(ExpiredContext { .. })) => {
+            "its TLS certificate is refused as expired, so the mirror must renew it, unless this machine's clock is ahead"
+        }
         Some(rustls::Error::InvalidCertificate(_)) => {
             "its TLS certificate is refused, so someone else may have answered"
         }

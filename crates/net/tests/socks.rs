@@ -86,3 +86,15 @@ fn a_proxy_is_written_as_curl_writes_it() {
         assert_eq!(text.parse::<Socks5>(), Err(error), "{text}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_proxy_that_never_greets_is_down() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socks = Socks5::new(listener.local_addr().unwrap().into());
+    let server = "a.invalid:80".parse().unwrap();
+    let limit = std::time::Duration::from_secs(6);
+    let connected = tokio::time::timeout(limit, socks.connect(&server)).await;
+    let error = connected.unwrap().err().unwrap();
+    assert_eq!(error.kind(), io::ErrorKind::NotConnected);
+    assert!(error.to_string().contains("SOCKS5 proxy"), "{error}");
+}

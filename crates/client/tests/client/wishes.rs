@@ -294,3 +294,16 @@ fn a_stand_in_excludes_its_relay_whoever_else_claims_the_address() {
         (11..14).collect()
     );
 }
+
+#[test]
+fn a_country_is_read_where_its_code_is_the_whole_field() {
+    let address = IpAddr::from([127, 0, 0, 1]);
+    let (nested, file) = (
+        b"\xe1\x48iso_code",
+        testing::mmdb([(address, 8, ("DE", 7))]),
+    );
+    let at = (file.windows(nested.len()).position(|it| it == nested)).unwrap();
+    let flat = [&file[..at], &file[at + nested.len()..]].concat();
+    let geography = Geography::default().with_countries(flat).unwrap();
+    assert_eq!(geography.country(address), "DE".parse().ok());
+}
