@@ -12,3 +12,6 @@ A list that came from a mirror to a new client is excepted, since it says nothin
 On real processes, in an outage, `fetch --annex` through nginx gave new clients the annex in all three stale periods. A client that held the list got none in the last two. One that reached the stale list by deltas got none in any, since its request would show that it could apply them.
 
 I tried asking for the annex whenever the mirror's index names that list as its newest. The test above then failed: a mirror can name any list, and see who holds it. So `a_mirror_gives_the_annex_of_a_stale_list` is expected to fail.
+
+Later, one case was freed. If a client's only source gives it a stale list that is later than any in its bucket, everyone in the bucket would ask alike. So it asks for that annex, whole, until the period ends (`a_stale_list_that_is_new_to_the_whole_bucket_has_its_annex_fetched_by_all_alike`).
+A list that some of the bucket may have held stays closed, even after a fresh visit: an app that keeps its annex asks only if the list is new to it.

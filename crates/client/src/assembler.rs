@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::holding::OnlyMap;
 use crate::{Client, lease::Lease};
-use lanternway_download::{Outsized, Receiver, Rejection};
+use lanternway_download::{Outsized, Prefix, Receiver, Rejection};
 
 /// A document that a cache already has in use is waited for, if it is valid as soon as this.
 pub(crate) const MAX_WAIT_FOR_VALIDITY: Duration = Duration::from_secs(5);
@@ -100,6 +100,10 @@ impl<'a> Assembler<'a> {
     /// Holds a verified document, sets it aside or leaves it. Returns its period.
     pub fn take(&mut self, document: LeanDocument, via: Via) -> Period {
         let period = document.period();
+        if via == Via::Delta {
+            // Whoever made this delta holds the same base.
+            self.client.held().take_mirrors_dispute();
+        }
         if Some(period) <= self.newest || self.is_premature(period) {
             return period;
         }
@@ -127,6 +131,9 @@ impl<'a> Assembler<'a> {
         if is_stale && self.parent.is_none() && Some(period) != self.resumed {
             self.client.held().keep_base();
         }
+        // A start that outlived its purpose would only be a mark for whoever sent it.
+        let is_done = |it: &mut Prefix| period >= it.goal.map_or(self.wanted, |it| it.period);
+        self.client.held().prefix.take_if(is_done);
         self.client.adopt(document);
         // The save at the end of the download reports any failure.
         self.client.start_save();

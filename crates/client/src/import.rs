@@ -1,6 +1,8 @@
 //! Taking a list that was carried in by hand.
 
-use lanternway_format::{AgeError, ParseError, Period, UnverifiedLean, VerifyError};
+use lanternway_format::{
+    AgeError, DocumentId, ParseError, Period, Trust, UnverifiedLean, VerifyError,
+};
 
 use crate::{Client, FileError};
 
@@ -9,7 +11,7 @@ use crate::{Client, FileError};
 pub struct Imported {
     /// The period of the list that was given.
     pub period: Period,
-    /// Whether it is now the newest held. If not, the client had it or a later one, and nothing has changed.
+    /// Whether it was taken. If not, the client had it or a later one, and nothing has changed.
     pub is_new: bool,
 }
 
@@ -32,6 +34,11 @@ pub enum ImportError {
     /// It is so old that whoever found its signers' keys could have made up its hand-over.
     #[error("it has expired, and so have the keys that vouch for its hand-over; get a newer list")]
     Doubted,
+    /// The client holds another list of that period, which it [keeps as evidence](Client::splits), or that one's child.
+    #[error(
+        "two lists were signed for period {0}, and this client follows the other; keep this file as evidence"
+    )]
+    Split(Period),
     /// The list is held, but only in memory.
     #[error("it couldn't be stored: {0}")]
     Unsaved(#[from] FileError),
@@ -42,16 +49,34 @@ impl Client {
     ///
     /// An expired list is taken too, though never used for paths: it names caches, and is a base for deltas.
     pub async fn import(&self, text: &[u8]) -> Result<Imported, ImportError> {
-        let trust = self.trust();
-        let document = trust.verify(UnverifiedLean::parse_held(&as_signed(text))?)?;
+        let document = UnverifiedLean::parse_held(&as_signed(text))?;
+        let id = DocumentId {
+            period: document.unverified_body().period,
+            digest: document.digest(),
+        };
+        let is_parent = self.held().lists.missing_parent() == Some(id);
+        // The next list vouches for its parent, whatever it has since said of that one's signers.
+        let trust = match is_parent {
+            true => Trust::new(self.network().clone()),
+            false => self.trust(),
+        };
+        let document = trust.verify(document)?;
         let (period, now) = (document.period(), self.now());
         if document.map().is_some() && !document.body().proves_keys() {
             return Err(ImportError::OnlyMap);
         }
         let newest = self.held().lists.newest_period();
-        if Some(period) <= newest.max(self.0.settings.holding.passed()) {
+        if Some(period)
+            <= newest
+                .filter(|_| !is_parent)
+                .max(self.0.settings.holding.passed())
+        {
+            let is_twin = !trust.doubts(&document, now) && self.held().compare(id);
             // The list may be held from a call that failed to store it.
-            self.driven(self.save()).await?;
+            self.store_import().await?;
+            if is_twin {
+                return Err(ImportError::Split(period));
+            }
             return Ok(Imported {
                 period,
                 is_new: false,
@@ -63,18 +88,24 @@ impl Client {
                 .check_usable(period, now)
                 .map_err(ImportError::Early)?;
         }
-        if trust.doubts(&document, now) {
+        if !is_parent && trust.doubts(&document, now) {
             return Err(ImportError::Doubted);
         }
         let document = self.0.settings.holding.keep(document);
         self.adopt(document.ok_or(ImportError::OnlyMap)?);
         self.held().name_newest();
-        self.driven(self.save()).await?;
+        self.store_import().await?;
         self.0.new_sources.notify_one();
         Ok(Imported {
             period,
             is_new: true,
         })
+    }
+
+    async fn store_import(&self) -> Result<(), FileError> {
+        let saved = self.driven(self.save()).await;
+        self.tell_of_splits();
+        saved
     }
 }
 

@@ -23,6 +23,8 @@ pub(crate) struct Mirrors {
     pub bucket: Option<Bucket>,
     /// The last list that came from a mirror to a request that named no base.
     pub first_list: Option<DocumentId>,
+    /// The last stale list that the only source gave, if it was new to the whole bucket, and the period in which it came.
+    pub stale_news: Option<(DocumentId, Period)>,
     /// The last list that each has given from a snapshot.
     pub given: BTreeMap<Mirror, Period>,
     /// How far a slow clock is still behind their `Date`. The next list is fetched so much sooner.
@@ -71,6 +73,26 @@ impl Mirrors {
         }
     }
 
+    pub fn bucket_of(&mut self, base: DocumentId) -> Option<&mut Bucket> {
+        self.bucket.as_mut().filter(|it| it.base == base)
+    }
+
+    /// Has the client ask as a new one does, for as long as this is its base.
+    pub fn hide(&mut self, base: DocumentId) -> &mut History {
+        let history = self
+            .bucket_of(base)
+            .map(|it| it.history)
+            .unwrap_or_default();
+        &mut self
+            .bucket
+            .insert(Bucket {
+                base,
+                floor: None,
+                history,
+            })
+            .history
+    }
+
     /// The client keeps to a mirror that works, so that few see it.
     pub(crate) fn prefer(&mut self, mirror: &Mirror) {
         for mirrors in [&mut self.named, &mut self.spare] {
@@ -93,4 +115,16 @@ pub(crate) struct Bucket {
     pub base: DocumentId,
     /// `None` once a mirror's deltas have failed. The client then asks as a new one does.
     pub floor: Option<Period>,
+    /// It has a file of its own.
+    #[serde(skip)]
+    pub history: History,
+}
+
+/// What has happened at mirrors since a base was first named.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct History {
+    /// The period of the first request. Everyone in the bucket held an earlier one.
+    pub first_wanted: Option<Period>,
+    /// Whether a mirror claims another list of the base's period. The snapshot may come much later, and from elsewhere.
+    pub is_disputed: bool,
 }

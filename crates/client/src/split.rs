@@ -7,7 +7,7 @@
 use lanternway_codec::DecodeError;
 use lanternway_download::pace::Try;
 use lanternway_download::{Offence, OtherBase, Outcome, Report, Watches};
-use lanternway_format::LeanDocument;
+use lanternway_format::{DocumentId, LeanDocument};
 
 use crate::{Client, Split, Via};
 use crate::{client::Held, lease::Lease, progress::joined};
@@ -24,18 +24,33 @@ impl Held {
     /// Comes before `successor` is held. Its `parent` line says which list the authorities built on.
     pub fn compare_parent(&mut self, successor: &LeanDocument) {
         let parent = successor.body().parent;
-        if let Some(disputed) = (self.splits.disputed.clone()).filter(|it| Some(it.id()) != parent)
-        {
+        let by_mirror = self.take_mirrors_dispute();
+        let disputed = self.splits.disputed.clone().or(by_mirror);
+        if let Some(disputed) = disputed.filter(|it| Some(it.id()) != parent) {
             self.keep_split(disputed, false);
         }
-        let is_twin = |held: &&LeanDocument| {
-            parent.is_some_and(|it| it.period == held.period() && it != held.id())
-        };
-        let held = [&self.lists.current, &self.lists.next, &self.earlier_base];
-        let twin = held.into_iter().flatten().find(is_twin).cloned();
-        if let Some(twin) = twin {
-            self.keep_split(twin, true);
+        if let Some(parent) = parent {
+            self.compare(parent);
         }
+    }
+
+    /// The base, if a mirror's delta didn't fit it. That keeps no server from being asked for one.
+    pub fn take_mirrors_dispute(&mut self) -> Option<LeanDocument> {
+        let base = self.base()?.clone();
+        let history = &mut self.mirrors.bucket_of(base.id())?.history;
+        std::mem::take(&mut history.is_disputed).then_some(base)
+    }
+
+    /// Returns whether a list that is held, or its parent, is a twin of this `signed` one. Only a held one can be kept.
+    pub fn compare(&mut self, signed: DocumentId) -> bool {
+        let is_twin = |it: DocumentId| it.period == signed.period && it != signed;
+        let held = [&self.lists.current, &self.lists.next, &self.earlier_base];
+        let held = || held.into_iter().flatten();
+        let Some(twin) = held().find(|it| is_twin(it.id())).cloned() else {
+            return held().any(|it| it.body().parent.is_some_and(is_twin));
+        };
+        self.keep_split(twin, true);
+        true
     }
 
     fn keep_split(&mut self, document: LeanDocument, is_confirmed: bool) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use lanternway_download::{Caches, Guards, Server, SizeLimit};
 use lanternway_format::{AgeError, AnyDocument as _, Document, LeanDocument, Period};
+use lanternway_net::Endpoint;
 use lanternway_net::http::HttpError;
 use lanternway_net::time::{Instant, timeout_at};
 use tokio::sync::Notify;
@@ -62,7 +63,8 @@ impl Client {
         if directory.is_stale() {
             // A download under way may bring a later list, or a second word on this one.
             drop(self.0.downloading.lock().await);
-            if !self.held().memory.base.may_name(document.period()) {
+            let may_name = self.held().memory.base.may_name(document.period());
+            if !may_name && !self.is_stale_news(document) {
                 let fault = "none was asked, as one cache may have chosen this stale list";
                 return Err(AnnexError::of(fault));
             }
@@ -82,12 +84,16 @@ impl Client {
             None => {
                 let caches = Arc::new(self.caches(Some(document)));
                 let servers = self.annex_servers(&caches, document.period()).await;
+                let mut pathless = Vec::new();
                 match self
-                    .ask_in_turn(servers, &caches, document, base, faults)
+                    .ask_in_turn(servers, &caches, document, base, faults, &mut pathless)
                     .await
                 {
                     Ok(whole) => whole,
                     Err(mut error) => {
+                        let mut guessed = self.guess_mirrors(|it| pathless.contains(it));
+                        guessed.retain(|it| !first.contains(it));
+                        let last = [guessed, last].concat();
                         let whole =
                             self.annex_from_mirrors(&last, document, base, &mut error.faults);
                         whole.await.ok_or(error)?
@@ -110,6 +116,8 @@ impl Client {
     }
 
     /// A slow server is joined by the next and not cut off, since the slow link may be the client's.
+    ///
+    /// Those that answer as a plain web server would are added to `pathless`.
     async fn ask_in_turn(
         &self,
         servers: Vec<Server>,
@@ -117,6 +125,7 @@ impl Client {
         document: &LeanDocument,
         base: Option<&Document>,
         mut faults: Vec<String>,
+        pathless: &mut Vec<Endpoint>,
     ) -> Result<Document, AnnexError> {
         let (mut servers, mut open) = (servers.into_iter(), Vec::new());
         let (mut limit, heard) = (
@@ -191,6 +200,9 @@ impl Client {
                 let base = None;
                 open.push(Box::pin(AnnexRequest { base, ..asked }.run()));
                 continue;
+            }
+            if matches!(fault, Fault::Status(status) if matches!(status.as_u16(), 403 | 404)) {
+                pathless.push(asked.server.endpoint.clone());
             }
             faults.push(format!("{}: {fault}", asked.server.endpoint));
             // If the network has moved on, all would decline, and each would have seen the client for

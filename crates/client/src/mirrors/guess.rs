@@ -4,29 +4,27 @@
 //! The status that suggests this may be the path's, and a mirror is asked in plain text. So a guess shows the path no
 //! more than a refusal of the sealed question can.
 
-use lanternway_download::{Offence, Report};
 use lanternway_format::LeanDocument;
 use lanternway_net::Endpoint;
 
-use crate::{Client, Mirror, known_mirrors::Bucket};
+use crate::{Client, Mirror};
 
 impl Client {
     /// The mirrors to try in place of those servers that lack a cache's paths.
-    pub(super) fn guess_mirrors(&self, report: &Report) -> Vec<Mirror> {
+    pub(crate) fn guess_mirrors(&self, lacks_paths: impl Fn(&Endpoint) -> bool) -> Vec<Mirror> {
         let (held, mut guessed) = (&mut *self.held(), Vec::new());
         let is_usable =
             |it: &&LeanDocument| self.now() <= self.schedule().usable_until(it.period());
         for server in self.0.settings.only.iter().flatten() {
-            let mut faults = report.faults.iter().filter(|it| it.cache == *server);
-            if !faults.any(|it| matches!(it.offence, Offence::Status(403 | 404)))
-                || self.seals_to(server, held.lists.newest().filter(is_usable))
+            if !lacks_paths(server) || self.seals_to(server, held.lists.newest().filter(is_usable))
             {
                 continue;
             }
             // The key is from an expired list, and the cache may have made way for a mirror since.
-            if self.seals_to(server, held.guide()) {
-                let base = held.base().map(|it| it.id());
-                held.mirrors.bucket = base.map(|base| Bucket { base, floor: None });
+            if self.seals_to(server, held.guide())
+                && let Some(base) = held.base().map(|it| it.id())
+            {
+                held.mirrors.hide(base);
             }
             guessed.extend(format!("http://{server}").parse::<Mirror>());
         }

@@ -73,7 +73,7 @@ impl Client {
         watches: Option<&Watches>,
         spent: Option<&[Mirror]>,
     ) -> Haul {
-        let (had_base, began) = (self.held().base().is_some(), Instant::now());
+        let (base, began) = (self.held().base().map(|it| it.id()), Instant::now());
         let mut haul = self.race(attempt, watches, spent).await;
         self.held().mirrors.precedence.handle_end();
         if haul.visited.is_empty() {
@@ -84,14 +84,9 @@ impl Client {
         if report.held >= Some(attempt.wanted) {
             report.outcome = Outcome::Current;
         }
-        // A mirror that could move a base by a stale list would see which of its deltas the client had needed.
-        report.corroborated |= !had_base
-            && self.is_agreed(
-                haul.vouchers
-                    .iter()
-                    .filter(|it| it.1 == report.held)
-                    .count(),
-            );
+        let vouchers = haul.vouchers.iter().filter(|it| it.1 == report.held);
+        report.corroborated |=
+            self.may_move_base(base, report.held, self.is_agreed(vouchers.count()));
         let settled = self
             .settle_premature(premature, attempt.wanted, report)
             .await;
@@ -333,7 +328,15 @@ impl Client {
             self.held().mirrors.are_servers_blocked = false;
             waiting.retain(|it| !matches!(it, Party::Spare(_)));
         }
-        waiting.extend(self.guess_mirrors(report).into_iter().map(Party::Guessed));
+        let lacks_paths = |server: &Endpoint| {
+            let mut faults = report.faults.iter().filter(|it| it.cache == *server);
+            faults.any(|it| matches!(it.offence, Offence::Status(403 | 404)))
+        };
+        waiting.extend(
+            self.guess_mirrors(lacks_paths)
+                .into_iter()
+                .map(Party::Guessed),
+        );
     }
 
     /// The next list settles nothing while the one in use is still sought.

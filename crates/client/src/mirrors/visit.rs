@@ -11,9 +11,11 @@ use crate::assembler::Assembler;
 use crate::{Client, Mirror, Progress, Via};
 use crate::{
     annex::{SILENT_PATIENCES, SLOW},
-    known_mirrors::Bucket,
     lease::Lease,
 };
+
+/// So much of the name of a snapshot's start tells which mirror sent it.
+const MIRROR_BYTES: usize = 16;
 
 /// A mirror's folder, as this client reads it.
 struct Reader<'a> {
@@ -22,6 +24,8 @@ struct Reader<'a> {
     visit: MirrorVisit<'a>,
     lease: &'a Lease,
     base: Option<DocumentId>,
+    /// What it is asked for.
+    form: Form,
     began: Instant,
     newest_named: Option<Period>,
 }
@@ -72,7 +76,10 @@ impl Client {
         );
         // The request names the period, which beyond a lag of one is more than the bucket.
         let is_hidden = list.period().next() < self.schedule().period_at(self.now())
-            && self.held().mirrors.first_list != Some(list.id());
+            && self.held().mirrors.first_list != Some(list.id())
+            && !self.is_stale_news(list);
+        // A base would show that the client held the parent.
+        let base = base.filter(|_| !self.is_stale_news(list));
         for url in mirrors {
             if is_hidden {
                 faults.push(format!(
@@ -98,7 +105,7 @@ impl<'a> Reader<'a> {
             &*settings.transport,
             &settings.roots,
             &settings.policy,
-            settings.clock.machine_time(),
+            client.now(),
         );
         Self {
             client,
@@ -106,6 +113,7 @@ impl<'a> Reader<'a> {
             visit,
             lease,
             base: None,
+            form: Form::List,
             began: Instant::now(),
             newest_named: None,
         }
@@ -130,10 +138,11 @@ impl<'a> Reader<'a> {
             Form::List
         };
         let given = client.held().mirrors.given.get(self.mirror).copied();
+        self.form = base.map_or(first_form, |it| it.list.form());
         let want = Want {
             trust: &asking.trust,
             base,
-            form: base.map_or(first_form, |it| it.list.form()),
+            form: self.form,
             wanted: target,
             present: (client.schedule()).period_at(client.0.settings.clock.machine_time()),
             given: (given.filter(|it| Some(*it) <= held)).max(seen.filter(|it| *it < wanted)),
@@ -142,6 +151,13 @@ impl<'a> Reader<'a> {
         let update = mirror::update(self, want).await;
         if let (None, Ok(Update::List { document, .. })) = (&asking.base, &update) {
             client.held().mirrors.first_list = Some(document.id());
+        }
+        if let (Some(base), Ok(Update::List { document, .. })) = (self.base, &update)
+            && document.period() < wanted
+            && client.is_new_to_bucket(base, document.period())
+            && client.is_agreed(1)
+        {
+            client.held().mirrors.stale_news = Some((document.id(), wanted));
         }
         if let Ok(Update::List {
             document,
@@ -181,6 +197,9 @@ impl<'a> Reader<'a> {
                 return assembler;
             }
         };
+        if assembler.via != Via::Unchanged {
+            self.forget_start(true);
+        }
         if let Some((early, _)) = assembler.premature.first() {
             self.visit.blame(Offence::Premature(early.period()));
         } else if assembler.newest < Some(wanted) && !assembler.needs_whole {
@@ -189,9 +208,25 @@ impl<'a> Reader<'a> {
         assembler
     }
 
-    /// What one mirror has sent is never resumed at another, or the two could recognise the client.
+    /// What one mirror has sent is never resumed at another, or the two could recognise the client. So the name begins
+    /// with whose it is, and with what that was asked for.
     fn name_of(&self, snapshot: Digest) -> Digest {
-        Digest::of_value(&(self.mirror.to_string(), snapshot))
+        let mut name = Digest::of_value(&self.mirror.to_string());
+        name.0[MIRROR_BYTES..].copy_from_slice(&snapshot.0[MIRROR_BYTES..]);
+        name.0[MIRROR_BYTES] = (self.form == Form::Map).into();
+        name
+    }
+
+    /// Forgets the start that this mirror has sent, of whichever snapshot.
+    ///
+    /// A client of whole lists may be sent a map first, so one of the other form goes only if `is_done`.
+    fn forget_start(&self, is_done: bool) {
+        let own = self.name_of(Digest([0; 32]));
+        let own = &own.0[..MIRROR_BYTES + usize::from(!is_done)];
+        let start = (self.client.held().prefix).take_if(|it| it.outline.0.starts_with(own));
+        if start.is_some() {
+            self.client.start_save();
+        }
     }
 }
 
@@ -213,6 +248,9 @@ impl Folder for Reader<'_> {
     fn kept(&mut self, snapshot: Digest) -> Vec<u8> {
         let prefix = self.client.held().prefix.clone();
         let own = prefix.filter(|it| it.outline == self.name_of(snapshot));
+        if own.is_none() {
+            self.forget_start(false);
+        }
         own.map_or(Vec::new(), |it| it.bytes.into())
     }
 
@@ -252,7 +290,9 @@ impl Folder for Reader<'_> {
         self.newest_named = period;
     }
 
-    fn note_misfit(&mut self) {
-        self.client.held().mirrors.bucket = self.base.map(|base| Bucket { base, floor: None });
+    fn note_misfit(&mut self, disputes: bool) {
+        if let Some(base) = self.base {
+            self.client.held().mirrors.hide(base).is_disputed |= disputes;
+        }
     }
 }

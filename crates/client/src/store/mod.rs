@@ -6,7 +6,7 @@
 //! | `guard-turns` | Which of them runs the next errand |
 //! | `split-N`, `split-N.unconfirmed` | A list that is kept as evidence |
 //! | `partial` | The [start of a download](partial) that was cut short |
-//! | `bucket` | What mirrors have been told of the list held |
+//! | `bucket`, `bucket-history` | What mirrors have been told of the list held, and what came of that |
 //! | `expired` | The latest period whose list was seen to have expired |
 //! | `sources` | Which mirror is asked first, or whether the servers are |
 //! | `whole-base` | A whole list, [apart](whole_base) from those that a client of maps gives up |

@@ -9,6 +9,8 @@ use crate::{known_mirrors::Bucket, precedence::Precedence, roster::Roster};
 
 /// While a client that is behind has asked a mirror, and got no current list.
 const BUCKET_FILE: &str = "bucket";
+/// Beside that.
+const BUCKET_HISTORY_FILE: &str = "bucket-history";
 /// While the folder has a list that was seen to have expired.
 const EXPIRY_FILE: &str = "expired";
 /// After a download that was cut short, and once one of the network's several mirrors has been asked.
@@ -18,11 +20,18 @@ const TURNS_FILE: &str = "guard-turns";
 
 impl Store {
     pub fn load_bucket(&self) -> Option<Bucket> {
-        self.load_record(BUCKET_FILE).ok()??
+        let mut bucket: Bucket = self.load_record::<Option<_>>(BUCKET_FILE).ok()???;
+        if let Ok(Some(Some((base, history)))) = self.load_record(BUCKET_HISTORY_FILE)
+            && bucket.base == base
+        {
+            bucket.history = history;
+        }
+        Some(bucket)
     }
 
     pub fn save_bucket(&self, bucket: Option<Bucket>) -> Result<(), FileError> {
-        self.save_note(BUCKET_FILE, &bucket)
+        self.save_note(BUCKET_FILE, &bucket)?;
+        self.save_note(BUCKET_HISTORY_FILE, &bucket.map(|it| (it.base, it.history)))
     }
 
     pub fn load_expiry(&self) -> Option<Period> {

@@ -54,6 +54,11 @@ pub(super) struct Snapshot {
 }
 
 impl Snapshot {
+    /// What its start is kept under. That covers the length, which is only the mirror's word and fixes the parts.
+    pub fn name(&self) -> Digest {
+        Digest::of_value(self)
+    }
+
     pub fn path(&self) -> String {
         format!("{SNAPSHOTS_FOLDER}/{}-{}.bin", self.period, self.digest)
     }

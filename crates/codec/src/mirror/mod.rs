@@ -10,7 +10,7 @@ mod transfer;
 pub use files::{INDEX_PATH, Index, LISTS_FOLDER, SNAPSHOTS_FOLDER, snapshot_period};
 use lanternway_format::{Digest, VerifyError};
 pub use publisher::{File, Publisher, SNAPSHOT_PERIODS};
-pub use reader::{Base, Update, Want, annex, floor, update};
+pub use reader::{Base, Update, Want, annex, ceiling, floor, update};
 pub use transfer::{Folder, Head};
 
 use crate::DecodeError;

@@ -48,6 +48,13 @@ pub fn floor(held: Period, wanted: Period) -> Option<Period> {
     reach(held, wanted).map(|reach| Period(wanted.0.saturating_sub(reach)))
 }
 
+/// The latest period of that bucket, or of those that are too old for any.
+pub fn ceiling(held: Period, wanted: Period) -> Period {
+    let lag = wanted.0.saturating_sub(held.0);
+    let shorter = REACHES.into_iter().rfind(|reach| *reach < lag);
+    Period(wanted.0.saturating_sub(shorter.unwrap_or(0) + 1))
+}
+
 /// What a mirror had.
 #[derive(Debug)]
 pub enum Update {
@@ -245,7 +252,11 @@ impl Want<'_> {
             }
             Err(flaw) => flaw,
         };
-        visit.folder.note_misfit();
+        let is_from_base =
+            |step: &&[u8]| crate::peek(step).is_ok_and(|it| it.base == Some(base.period()));
+        let disputes =
+            !fits && matches!(flaw, Flaw::Decode(_)) && steps.first().is_some_and(is_from_base);
+        visit.folder.note_misfit(disputes);
         self.base = None;
         // Only a liar's deltas go wrong later, and the time until another request would tell it how many were applied.
         if fits {

@@ -28,7 +28,8 @@ pub trait Folder {
     /// Closes the connection. That comes before deltas are applied, since their time would tell their number.
     fn hang_up(&mut self) {}
 
-    /// The start of this snapshot, if it was [kept](Self::keep).
+    /// The start of this snapshot, if it was [kept](Self::keep). One of another snapshot of this mirror is to be
+    /// forgotten, or the mirror could try name after name until it had found the client.
     fn kept(&mut self, _snapshot: Digest) -> Vec<u8> {
         Vec::new()
     }
@@ -44,7 +45,9 @@ pub trait Folder {
 
     /// Told that the mirror's deltas didn't lead from the base to a list. Ask no mirror from that base again: by
     /// spoiling one delta after another, they could find the period held.
-    fn note_misfit(&mut self) {}
+    ///
+    /// A mirror that `disputes` the base holds another list of its period, or lies.
+    fn note_misfit(&mut self, _disputes: bool) {}
 }
 
 /// What matters of a reply's head.
@@ -131,7 +134,7 @@ impl<'a, F: Folder> Visit<'a, F> {
         snapshot: Snapshot,
         route: Route,
     ) -> Result<Vec<u8>, Error<F::Error>> {
-        let mut bytes = self.folder.kept(snapshot.digest);
+        let mut bytes = self.folder.kept(snapshot.name());
         bytes.reserve_exact(snapshot.length.saturating_sub(bytes.len()));
         let mut is_first = true;
         while bytes.len() < snapshot.length {
@@ -148,7 +151,7 @@ impl<'a, F: Folder> Visit<'a, F> {
                 Err(error) => return Err(Error::Folder(error)),
             }
         }
-        self.folder.keep(snapshot.digest, &[]);
+        self.folder.keep(snapshot.name(), &[]);
         Ok(bytes)
     }
 
@@ -160,7 +163,7 @@ impl<'a, F: Folder> Visit<'a, F> {
                 .progress(bytes.len().min(snapshot.length), snapshot.length);
             if std::mem::replace(&mut parts, bytes.len() / part_bytes) < parts {
                 self.folder
-                    .keep(snapshot.digest, &bytes[..parts * part_bytes]);
+                    .keep(snapshot.name(), &bytes[..parts * part_bytes]);
             }
         }
         Ok(())

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Instant;
 
-use lanternway_client::{Client, Roots, Socks5};
+use lanternway_client::{Client, RefreshError, Roots, Socks5};
 use lanternway_testnet::Process;
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _, copy_bidirectional};
 
@@ -410,4 +410,32 @@ fn a_certificate_is_judged_by_the_clients_clock_and_by_roots_as_they_were_saved(
         (true, true),
         "{fetched:?}, {error}"
     );
+}
+
+#[test]
+#[ignore = "needs nginx, Varnish and OpenSSL"]
+fn a_new_certificate_is_taken_once_a_list_has_proved_the_clock_slow() {
+    let site = Site::new(HOUR);
+    let folder = site.folder.path();
+    make_certificates(folder);
+    let ([direct, ..], _running) = start_web_servers(folder);
+    publish(&site, [10]);
+    succeed(folder, &format!("{MIRROR} --once"));
+    let url = format!("https://localhost:{}/lists", direct.port());
+    let client = || {
+        let roots = Roots::from_pem(&fs::read(folder.join("root.pem")).unwrap());
+        let client = Client::builder(site.test.network.clone()).in_memory();
+        (client.only_from([url.parse().unwrap()]))
+            .tls_roots(roots.unwrap())
+            .clock(|| system_time() - HOUR * 2)
+    };
+    let runtime = Runtime::new().unwrap();
+    let cold = runtime.block_on(client().build().unwrap().refresh());
+    let error = cold.unwrap_err().to_string();
+    assert!(error.contains("clock is probably behind"), "{error}");
+    let later = site.test.body(Period(12), None, vec![entry(0)]);
+    let client = client().holding(site.test.sign(later)).build().unwrap();
+    // That list isn't valid yet, but the mirror has been heard.
+    let RefreshError::NoList(warm) = runtime.block_on(client.refresh()).unwrap_err();
+    assert!(warm.clock_checked && warm.faults.is_empty(), "{warm}");
 }

@@ -81,3 +81,12 @@ async fn a_server_whose_key_is_only_in_an_expired_list_is_asked_as_by_a_new_clie
     }
     assert_eq!(seen[0], seen[1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_holds_the_list_gets_its_annex_from_a_mirror_without_a_path() {
+    let scene = listed_in(0..0);
+    let client = scene.from(&["http://a.test"]).holding(scene.list(100));
+    let client = client.build().unwrap();
+    let whole = client.with_annex(&client.directory().unwrap(), None).await;
+    assert_eq!(whole.unwrap().body(), scene.list(100).body());
+}

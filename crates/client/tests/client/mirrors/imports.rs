@@ -64,3 +64,35 @@ async fn a_list_is_read_as_an_editor_or_a_mail_program_leaves_it() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_list_in_use_is_taken_by_a_client_that_has_only_the_next() {
+    let (scene, state) = (Scene::new(&[]), tempfile::tempdir().unwrap());
+    let client = || scene.from(&[A]).state_dir(state.path()).build().unwrap();
+    for (period, is_new) in [(101, true), (99, false), (100, true), (100, false)] {
+        let imported = client().import(scene.list(period).text()).await.unwrap();
+        assert_eq!(imported.is_new, is_new, "{period}");
+    }
+    assert_eq!(client().directory().unwrap().period(), Period(100));
+    assert_eq!(client().newest_period(), Some(Period(101)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_twin_is_refused_and_the_list_held_is_kept_as_evidence() {
+    for (held, is_kept) in [(99, true), (100, false)] {
+        let (scene, state) = (Scene::new(&[]), tempfile::tempdir().unwrap());
+        let client = || scene.from(&[A]).state_dir(state.path()).build().unwrap();
+        client().import(scene.list(held).text()).await.unwrap();
+        let twin = client().import(scene.world.document(99).text()).await;
+        assert!(
+            matches!(twin, Err(ImportError::Split(Period(99)))),
+            "{twin:?}"
+        );
+        let kept = client()
+            .splits()
+            .pop()
+            .map(|it| (it.document.id(), it.is_confirmed));
+        assert_eq!(kept, is_kept.then(|| (scene.list(99).id(), true)));
+        assert_eq!(client().directory().unwrap().period(), Period(held));
+    }
+}

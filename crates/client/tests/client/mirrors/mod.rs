@@ -8,9 +8,11 @@ mod hiding;
 mod hosts;
 mod imports;
 mod listed;
+mod marks;
 mod newest;
 mod privacy;
 mod site;
+mod splits;
 mod wakings;
 
 use std::time::Duration;

@@ -221,6 +221,22 @@ async fn an_annex_request_names_no_period_that_the_bucket_hides() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_stale_list_that_is_new_to_the_whole_bucket_has_its_annex_fetched_by_all_alike() {
+    for (bucket, newest) in [([97, 98], 99), ([94, 96], 97)] {
+        let scene = Scene::new(&[]);
+        scene.publish(newest);
+        for held in bucket.map(|it| scene.list(it)) {
+            let client = scene.from(&[A]).holding(held.clone()).build().unwrap();
+            let directory = client.refresh().await.unwrap().directory;
+            scene.net.a.take_paths();
+            client.with_annex(&directory, Some(&held)).await.unwrap();
+            let annex = format!("v1/list/{newest}/annex-new.bin");
+            assert_eq!(scene.net.a.take_paths(), [annex]);
+        }
+    }
+}
+
 /// A known issue: see journal/bugs/an-annex-told-the-period.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it would learn how old the list is")]
@@ -264,4 +280,28 @@ async fn a_removed_mirror_sees_nothing_and_the_only_source_stays() {
     assert_eq!(scene.net.b.state().connections, 0);
     scene.publish(100);
     assert_eq!(outcome(&client.refresh().await.unwrap()).0, 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_that_always_lags_moves_the_base_of_a_whole_bucket_together() {
+    // One that is the only source may skip the list that was first asked for.
+    for (is_only, periods) in [(true, [100, 102, 103]), (false, [100, 101, 102])] {
+        let mut scene = Scene::new(&[]);
+        scene.net.refuses = true;
+        let states = [94, 96].map(|held| (held, tempfile::tempdir().unwrap()));
+        for (period, reach) in periods.into_iter().zip([6, 12, 3]) {
+            scene.world.sleep_until(scene.world.top_of(period)).await;
+            scene.publish(period - 1);
+            for (held, state) in &states {
+                let client = match is_only {
+                    true => scene.from(&[A]),
+                    false => scene.client().mirrors(mirror(A)),
+                };
+                let got = refresh(client.holding(scene.list(*held)).state_dir(state.path())).await;
+                assert_eq!(outcome(&got), (period - 1, Via::Delta));
+                let asked = &scene.net.a.take_paths()[0];
+                assert_eq!(*asked, format!("v1/list/{period}/list-{reach}.bin"));
+            }
+        }
+    }
 }
