@@ -3,7 +3,10 @@
 use std::fmt::Write as _;
 use std::net::{IpAddr, SocketAddr};
 
-use lanternway_format::{Body, Entry, Fingerprint, PublicKey};
+use lanternway_format::{
+    Body, Entry, Fingerprint, PublicKey,
+    patterns::{Pattern, Patterns},
+};
 
 /// Each costs a pass over the list, at the expense of the page's other visitors. An entry has only five things to name.
 const MAX_WORDS: usize = 8;
@@ -43,6 +46,8 @@ pub fn named_key(query: &str) -> Option<PublicKey> {
 struct Query {
     /// Each in lower case, or as the list spells it if it is an address; and as it was typed.
     words: Vec<(String, String)>,
+    /// The words that are ranges of addresses, such as `192.0.2.0/24`.
+    ranges: Vec<Patterns>,
     /// The whole text, as one key.
     key: String,
     /// Spelling addresses is most of the work, and a query for a name needs none.
@@ -61,16 +66,25 @@ impl Query {
                 word.into(),
             )
         };
-        let words = text.split(|it: char| it.is_whitespace() || it == ',');
+        let words = text.split(|it: char| it.is_whitespace() || ",'\"“”".contains(it));
         let mut words: Vec<(String, _)> =
             words.filter(|word| !word.is_empty()).map(spell).collect();
         if words.len() > MAX_WORDS {
             words.clear();
         }
+        let mut ranges = Vec::new();
+        words.retain(|(word, _)| match word.parse() {
+            Ok(range @ Pattern::Range(_)) if word.contains('/') => {
+                ranges.push(vec![range].into());
+                false
+            }
+            _ => true,
+        });
         let is_of_address = |it: char| it.is_ascii_hexdigit() || ".:[]".contains(it);
         Self {
             may_be_address: words.iter().any(|it| it.0.chars().all(is_of_address)),
             words,
+            ranges,
             key: as_key(text),
         }
     }
@@ -78,6 +92,10 @@ impl Query {
     /// Every word must match, and the worst match counts. `spelling` is room for the entry's keys and addresses.
     fn judge(&self, entry: &Entry, spelling: &mut String) -> Option<Match> {
         let profile = &entry.profile;
+        self.ranges
+            .iter()
+            .all(|it| it.name(profile))
+            .then_some(())?;
         let nickname = profile.nickname.as_str().to_ascii_lowercase();
         spelling.clear();
         write!(spelling, "{} {}", entry.id(), profile.identity).ok()?;
@@ -110,9 +128,14 @@ impl Query {
             let ways = [by_nickname, among(&keys, typed), among(&addresses, word)];
             ways.into_iter().flatten().min()
         };
-        self.words.first()?;
+        (self.words.len() + self.ranges.len() > 0).then_some(())?;
         let worst = |so_far: Match, word| Some(so_far.max(judge_word(word)?));
-        let by_words = self.words.iter().try_fold(Match::Exact, worst);
+        let best = if self.words.is_empty() {
+            Match::Start
+        } else {
+            Match::Exact
+        };
+        let by_words = self.words.iter().try_fold(best, worst);
         by_words.into_iter().chain(among(&keys, &self.key)).min()
     }
 }
@@ -157,6 +180,13 @@ mod tests {
         assert_eq!(found("HERON"), ["Heron", "heron2", "greyHeron"]);
         assert_eq!(found("192.0.2.1"), ["Heron", "greyHeron", "heron2"]);
         assert!(found("").is_empty() && found("egret").is_empty());
+    }
+
+    #[test]
+    fn a_range_or_a_word_in_quotes_is_found() {
+        assert_eq!(found("192.0.2.8/29"), ["greyHeron", "heron2"]);
+        assert_eq!(found("\"grey\" 2001:db8::/32"), ["greyHeron"]);
+        assert!(found("198.51.100.0/24").is_empty());
     }
 
     #[test]

@@ -159,6 +159,12 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     Ok(socket.into())
 }
 
+/// Whether a socket at the `wide` address also takes the other. One at `[::]` takes both families.
+pub fn covers(wide: SocketAddr, other: SocketAddr) -> bool {
+    let takes_all = wide.ip().is_unspecified() && (wide.is_ipv6() || other.is_ipv4());
+    wide.port() == other.port() && (takes_all || wide.ip() == other.ip())
+}
+
 /// Listens at the [`listen_address`].
 pub async fn listen(configured: &str) -> io::Result<TcpListener> {
     TcpListener::from_std(bind(listen_address(configured).await?)?)

@@ -97,21 +97,15 @@ fn try_address(
     bind: fn(SocketAddr) -> io::Result<()>,
 ) -> Check {
     let mut tried = address;
-    if own.iter().any(|own| covers(*own, address)) {
+    if own.iter().any(|own| accept::covers(*own, address)) {
         // Nobody else can have the port there, so only the host is in question.
         tried.set_port(0);
-    } else if own.iter().any(|own| covers(address, *own)) {
+    } else if own.iter().any(|own| accept::covers(address, *own)) {
         return Err(NoPass::NotChecked(format!(
             "its own socket keeps it from trying {address}; see that no other program has that port"
         )));
     }
     bind(tried).map_err(|cause| NoPass::Failed(format!("it can't listen on {address}: {cause}")))
-}
-
-/// Whether a socket at the `wide` address also takes the other. One at `[::]` takes both families.
-fn covers(wide: SocketAddr, other: SocketAddr) -> bool {
-    let takes_all = wide.ip().is_unspecified() && (wide.is_ipv6() || other.is_ipv4());
-    wide.port() == other.port() && (takes_all || wide.ip() == other.ip())
 }
 
 /// Runs beside the polls, since a lookup must not hold up the reading of revocations.

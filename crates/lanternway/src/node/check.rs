@@ -1,6 +1,7 @@
 //! `--check`: whether a server could start by a configuration file. It changes nothing, and works beside one that runs.
 
 use std::io::ErrorKind;
+use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
@@ -16,6 +17,7 @@ pub async fn authority(file: &Path) -> anyhow::Result<Vec<String>> {
     let ports = [&config.listen, &config.peer_listen].into_iter();
     let ports = Vec::from_iter(ports.chain(&config.private_listen));
     warnings.extend(check_host([&config.keys, &config.data_dir], &ports).await?);
+    check_datagrams(&config.listen).await?;
     Ok(warnings)
 }
 
@@ -24,6 +26,7 @@ pub async fn cache(file: &Path) -> anyhow::Result<Vec<String>> {
     let mut warnings = lanternway_cache::check(&config).await?;
     let ports = Vec::from_iter([&config.listen].into_iter().chain(&config.private_listen));
     warnings.extend(check_host([&config.keys, &config.data_dir], &ports).await?);
+    check_datagrams(&config.listen).await?;
     Ok(warnings)
 }
 
@@ -50,7 +53,9 @@ pub async fn check_host<'a>(
         let address = accept::listen_address(&endpoint.to_string()).await;
         let address = address.with_context(failure)?;
         ensure!(
-            !addresses.contains(&address),
+            !addresses
+                .iter()
+                .any(|it| accept::covers(*it, address) || accept::covers(address, *it)),
             "{endpoint} is named twice; each listener needs a port"
         );
         addresses.push(address);
@@ -68,6 +73,15 @@ pub async fn check_host<'a>(
         ));
     }
     Ok(warnings)
+}
+
+/// A server has its public port for both protocols. So if TCP is free, whoever has UDP is another program.
+async fn check_datagrams(public: &Endpoint) -> anyhow::Result<()> {
+    let address = accept::listen_address(&public.to_string()).await?;
+    if let Ok(_stream) = accept::bind(address) {
+        UdpSocket::bind(address).with_context(|| format!("can't listen on {public} for UDP"))?;
+    }
+    Ok(())
 }
 
 /// A missing one is made at the start.

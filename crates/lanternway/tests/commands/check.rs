@@ -1,7 +1,7 @@
 //! `authority --check` and `cache --check`.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
@@ -91,6 +91,20 @@ fn what_would_stop_a_start_fails_the_check() {
     fs::create_dir(dir.join("cache-keys")).unwrap();
     fs::write(dir.join("cache-keys/identity.key"), "damaged").unwrap();
     fail(dir, &check(dir, "cache", CACHE), 1, "identity.key");
+}
+
+#[test]
+fn a_port_that_is_taken_for_udp_or_covered_by_another_listener_fails_the_check() {
+    let folder = founded();
+    let dir = folder.path();
+    // No other test has this address, and the system hands out no port this low.
+    let _other = UdpSocket::bind("127.0.81.1:9030").unwrap();
+    for (role, config) in [("authority", AUTHORITY), ("cache", CACHE)] {
+        let config = config.replace("FIRST", "127.0.81.1:9030");
+        fail(dir, &check(dir, role, &config), 1, "9030 for UDP");
+        let wide = format!("{config}private_listen = '0.0.0.0:9030'");
+        fail(dir, &check(dir, role, &wide), 1, "named twice");
+    }
 }
 
 #[test]

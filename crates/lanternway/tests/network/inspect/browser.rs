@@ -391,6 +391,9 @@ fn a_caches_page_gives_no_verdict_once_it_is_old() {
     shows("attention", "out of date");
     net.cluster.kill(&caches);
     shows("out of date", "attention");
+    let key = browser.run("document.querySelector('code').textContent");
+    browser.run("getSelection().selectAllChildren(document.querySelector('code'))");
     net.cluster.start(&caches).unwrap();
     shows("attention", "out of date");
+    assert_eq!(browser.run("getSelection().toString()"), key);
 }
