@@ -320,6 +320,16 @@ async fn operators_have_a_week_to_agree_on_an_address_that_a_relay_has_left() {
     assert!(is_spared_by_the_next_tenants_sanction(167).await);
 }
 
+/// A known issue. The tenant may as well be a throwaway key that the relay has left behind.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "sanctioned with the tenant")]
+async fn a_relay_is_spared_by_a_sanction_of_the_next_days_tenant() {
+    assert!(
+        is_spared_by_the_next_tenants_sanction(24).await,
+        "sanctioned with the tenant"
+    );
+}
+
 /// The next tenant's sanction must not reach it.
 #[tokio::test(start_paused = true)]
 async fn two_liars_neither_make_a_hit_nor_keep_one() {
