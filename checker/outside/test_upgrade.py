@@ -282,12 +282,14 @@ def files_of(node: Node) -> dict[Path, bytes]:
 
 
 @needs_earlier
-def test_an_earlier_release_refuses_newer_folders_and_harms_nothing(bare: Testnet) -> None:
+@needs_previous
+@pytest.mark.parametrize("binary", [PREVIOUS, EARLIER], ids=["previous", "earlier"])
+def test_an_earlier_release_refuses_newer_folders_and_harms_nothing(bare: Testnet, binary: str) -> None:
     net = bare
     net.up("--period", "4s", "--relays", "20", "--caches", "1")
 
     def refusal(node: Node) -> str:
-        with release(EARLIER):
+        with release(binary):
             result = lanternway(*node.command[1:])
         assert result.returncode == 1
         return result.stderr
@@ -297,7 +299,7 @@ def test_an_earlier_release_refuses_newer_folders_and_harms_nothing(bare: Testne
     rebooted.reboot()
     for node in (killed, rebooted):
         before = files_of(node)
-        assert "a later release has raised it to version 4" in refusal(node)
+        assert "a later release has raised it to version 5" in refusal(node)
         assert files_of(node) == before
         net.restart(node)
 

@@ -524,12 +524,12 @@ fn the_marker_is_written_once_the_key_folder_has_room_again() {
 #[test]
 fn the_data_of_a_later_release_is_refused_and_left_alone() {
     let folders = Folders::new();
-    let raised = change(StoragePlace::Disk, VERSION_KEY, Some("\x05"));
+    let raised = change(StoragePlace::Disk, VERSION_KEY, Some("\x06"));
     folders.open().unwrap().0.apply(&[raised]).unwrap();
     let before = folders.files();
     let cause = folders.open().err().unwrap().cause;
     assert!(
-        cause.starts_with("a later release has raised it to version 5"),
+        cause.starts_with("a later release has raised it to version 6"),
         "{cause}"
     );
     assert!(folders.files() == before);

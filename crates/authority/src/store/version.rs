@@ -11,9 +11,9 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{folders, table::Table};
 
-/// Of the store. Up to release 0.4 each record began with 1, and release 0.5.0 has 2. Release 0.5.1 has 3, and would take
-/// our lack of its acceptances and dates for proof that its seat has given none.
-const VERSION: u8 = 4;
+/// Of the store. Up to release 0.4 each record began with 1. Releases 0.5.0, 0.5.1 and 0.6 have 2, 3 and 4, and would take
+/// our lack of their acceptances and dates for proof that their seat has given none.
+const VERSION: u8 = 5;
 
 /// The data's record of its version and run. Every older release reads each record whose key begins with `entered`,
 /// and refuses another version. That stops one whose key folder has no [fence](raise_fence).
@@ -50,7 +50,7 @@ pub fn open<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 }
 
 #[test]
-fn releases_0_5_0_and_0_5_1_are_read_and_are_given_a_version_that_they_refuse() {
-    assert_eq!([2, 3].map(|it| open(&[it, 7])), [Some(7u8); 2]);
-    assert!(seal(&7u8)[0] > 3);
+fn releases_0_5_0_to_0_6_are_read_and_are_given_a_version_that_they_refuse() {
+    assert_eq!([2, 3, 4].map(|it| open(&[it, 7])), [Some(7u8); 3]);
+    assert!(seal(&7u8)[0] > 4);
 }
