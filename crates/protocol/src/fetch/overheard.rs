@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use lanternway_format::PublicKey;
+use lanternway_format::{PublicKey, binary};
 
 use crate::{
     Certified,
@@ -35,7 +35,8 @@ impl Overheard {
                 .any(|it| !self.uploads.contains_key(&it))
             && (certified.verify_on(&cx.trust, &Basis::of(cx.newest_body()))).is_ok()
         {
-            *self.bytes.entry(origin).or_default() += certified.bytes_of(&certified.descriptors);
+            // It is kept whole, with any slots that no quorum has accepted.
+            *self.bytes.entry(origin).or_default() += binary::encode(&certificate).len();
             let certificate = Arc::new(certificate);
             for upload in certified.carried() {
                 self.uploads.entry(upload).or_insert(certificate.clone());
