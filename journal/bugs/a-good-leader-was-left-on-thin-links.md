@@ -21,3 +21,8 @@ The last was kept, since liars can congest links, but can't make six sound ones 
 **Tests.** `uploads_just_before_the_first_cut_on_thin_links_delay_no_period` was expected to fail, and passes. `a_round_that_thin_links_slow_down_keeps_its_good_leader` has the other seeds.
 
 **Cost.** Where every quorum has a thin link, a lying leader can add 5 s in place of 2.5.
+
+## What remains
+
+With fast signatures, the unchanged family now has no late list in 350 seeds from 9300, nor in 180 from 776000. With real ones, seed 9560 still has one. Its first three leaders are slow to get their proposals out, and `a_first_burst_at_a_cut_delays_no_period_though_the_leaders_have_thin_links` is expected to fail.
+Seed 9450 fails for another reason. Two bursts come just over a period apart and before the same list, so one relay has over 16 revisions waiting. The check excuses that refusal only within a period.

@@ -14,4 +14,8 @@
 
 **Cost.** One record in the journal.
 
-**What remains.** A lost authority that restarts before it has caught up still gives up its journal. In seed 47 of `restarts`, only lost peers had heard its number. By reading, those aren't enough: the lost host may give way to an older host of its seat, which then tells our own older host that nobody has run since. So `lost_authorities_that_restart_after_a_cut_take_part_in_its_round` is still expected to fail.
+## The same while lost
+
+A lost authority that restarted before it had caught up gave up its journal too, since its number counted as stored only at the end. Now it counts once six peers that remember have shown it, as a newcomer's does. The test is `one_that_restarts_at_a_cut_while_lost_takes_part_if_six_peers_had_its_number`.
+
+With fewer such peers it still sits out. In seeds 47 and 8800103 of `restarts`, seven or more have lost their disks, and only lost peers have heard its number. By reading, those aren't enough: a lost host may give way to an older host of its seat, which then tells our own older host that nobody has run since. So `lost_authorities_that_restart_after_a_cut_take_part_in_its_round` is still expected to fail.

@@ -1,4 +1,4 @@
-//! What a confirmed newcomer does before it has its seat.
+//! What a confirmed newcomer does before it has its seat, and how a new host has its number stored early.
 
 use std::collections::BTreeMap;
 
@@ -9,9 +9,10 @@ use crate::{
     Message,
     catch_up::CatchUp,
     message::{Number, Past, Recall, Tenure},
+    phase::Journal,
 };
 
-/// The members that have shown a newcomer its number since it last began to ask, each with its own number.
+/// The members that have shown a new host its number since it last began to ask, each with its own number.
 pub(super) type Registrars = BTreeMap<PublicKey, Option<Number>>;
 
 impl Authority {
@@ -42,7 +43,6 @@ impl Authority {
         };
         if is_due {
             effects.wake_at_once();
-            self.registrars.clear();
             if let Some(tenure) = self.tenure.filter(|_| self.memory.may_register_ahead()) {
                 effects.send_to(&cx.peers(), Message::Tenure(tenure));
             }
@@ -54,13 +54,12 @@ impl Authority {
     /// Once six members hold its number, any other host of its seat must take a higher one, and one of those six will
     /// show that. So from then on it can believe its journal, and a restart doesn't cost it its first round.
     fn register_ahead(&mut self) {
-        let cx = &self.cx;
         while self.memory.may_register_ahead()
-            && let Some((from, past)) = (self.phase.catch_up_mut()).and_then(|it| it.next_past(cx))
+            && let Some((from, past)) =
+                (self.phase.catch_up_mut()).and_then(|it| it.next_past(&self.cx))
         {
-            if past.recall == Recall::Kept && self.is_only_host_in(&past) {
-                self.registrars.insert(from, past.number);
-            }
+            self.note_registrar(from, &past);
+            let cx = &self.cx;
             let is_a_peers = |it: &Tenure| it.identity != cx.identity && it.is_current(cx);
             for tenure in past.tenures.into_iter().filter(is_a_peers) {
                 if let Err(offence) = self.witness.handle_tenure(cx, &mut self.effects, tenure) {
@@ -68,12 +67,38 @@ impl Authority {
                 }
             }
         }
-        // A host that another has replaced is lost, though it may not know that yet.
-        (self.registrars).retain(|peer, number| self.witness.above(cx, peer, *number).is_none());
-        if self.memory.may_register_ahead() && self.registrars.len() >= cx.committee.quorum() {
-            self.registrars.clear();
+        if self.memory.may_register_ahead() && self.take_registrars() {
             self.memory.register(&mut self.effects);
         }
+    }
+
+    /// The same for one that is lost, and may still have to wait for its batches to end, or to fetch for long.
+    pub(super) fn register_while_lost(&mut self) {
+        if self.memory.recall_of_records() == Recall::Lost
+            && self.phase.journal() == Journal::GivenUp
+            && let Some(first_round) = self.first_round
+            && self.take_registrars()
+        {
+            (self.memory).register_while_lost(&mut self.effects, first_round);
+        }
+    }
+
+    pub(super) fn note_registrar(&mut self, from: PublicKey, past: &Past) {
+        if past.recall == Recall::Kept && self.is_only_host_in(past) {
+            self.registrars.insert(from, past.number);
+        }
+    }
+
+    /// Whether they are six.
+    fn take_registrars(&mut self) -> bool {
+        let cx = &self.cx;
+        // A host that another has replaced is lost, though it may not know that yet.
+        (self.registrars).retain(|peer, number| self.witness.above(cx, peer, *number).is_none());
+        let are_enough = self.registrars.len() >= cx.committee.quorum();
+        if are_enough {
+            self.registrars.clear();
+        }
+        are_enough
     }
 
     /// Whether an answer shows our number, and none of another host of our seat.

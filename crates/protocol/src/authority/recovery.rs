@@ -60,6 +60,7 @@ impl Authority {
         }
         self.follow_order_to_found();
         self.hear_witnesses();
+        self.register_while_lost();
         self.report_fresh_document();
         (self.memory).redate_loss(&self.cx, &mut self.effects, || self.clocks.latest(&self.cx));
         let is_joining = self.seating.learned().committee().epoch() < seated;
@@ -151,6 +152,9 @@ impl Authority {
         while let Some((from, past)) = (self.phase.catch_up_mut().or(self.going_on.as_mut()))
             .and_then(|it| it.next_past(&self.cx))
         {
+            if self.cx.committee.seat_of(&from).is_some() {
+                self.note_registrar(from, &past);
+            }
             self.handle_voided(from, &past.voided);
             for tenure in past.tenures {
                 // An earlier host may have stamped. It gave its number to six, and one of them is honest and answers us.
@@ -288,6 +292,7 @@ impl Authority {
             catch_up.give_up_peers();
         }
         self.going_on = None;
+        self.registrars.clear();
         self.phase = Phase::recovering(self.memory.recall(), catch_up, journal);
     }
 

@@ -125,3 +125,21 @@ fn a_known_copy_of_release_0_3_is_lost_once_though_no_peer_has_a_number() {
     nine.restart(0);
     assert!(publish(&mut nine, &ALL[..6]));
 }
+
+/// Seat 6 answers and takes no part in the round, so that needs seat 0. With fewer peers, another host could have run unseen.
+#[test]
+fn one_that_restarts_at_a_cut_while_lost_takes_part_if_six_peers_had_its_number() {
+    for peers in [5, 6] {
+        let mut nine = nine();
+        let round = nine.newest(1).period().next();
+        nine.lose(|from, _, it| from == 6 && it.round_claim().is_some());
+        nine.split(&[&ALL[..=peers]]);
+        nine.wait_until(nine.cut(round.0) - millis(8000));
+        nine.wipe(0);
+        nine.wait(millis(8500));
+        nine.split(&[&ALL[..7]]);
+        nine.restart(0);
+        nine.wait(millis(30_000));
+        assert_eq!(nine.newest(1).period() == round, peers == 6);
+    }
+}
