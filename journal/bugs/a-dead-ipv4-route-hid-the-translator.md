@@ -8,6 +8,8 @@
 
 **Fix.** The translator is also tried after "No route to host", and beside any connection that is silent for a second. Datagrams give no error, so they go to it at once from a link-local address.
 
-**Test.** `an_ipv4_route_that_leads_nowhere_does_not_hide_the_translator`.
+The same script, with a name server that took 2 s, showed a second way: the look-up was given up after one. It now has seven.
 
-**Cost.** Any host may look up `ipv4only.arpa` when a public server is silent, at most once in ten seconds.
+**Tests.** `an_ipv4_route_that_leads_nowhere_does_not_hide_the_translator` and `a_name_server_that_loses_a_question_does_not_hide_the_translator`.
+
+**Cost.** Any host may look up `ipv4only.arpa` when a public server is silent, at most once in ten seconds. One with no IPv4 and a silent name server fails six seconds later.

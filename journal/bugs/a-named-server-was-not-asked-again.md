@@ -6,8 +6,8 @@
 
 **Cause.** A lone server without a key was asked for the whole snapshot, to save a round trip. And a download ends once each source has failed, which for one source is at once.
 
-**Fix.** Such a server is asked for an outline and blocks, as any other is. A refresh goes back to the user's servers up to three times, if they had begun to send.
+**Fix.** Such a server is asked for an outline and blocks, as any other is. A refresh goes back to the user's servers up to three times, if they had begun to send. A plain delta has no blocks, so once one has broken off the client asks for the snapshot.
 
-**Tests.** `a_named_server_without_a_key_is_asked_again_for_what_a_dead_link_kept_back`, and the trial without its excuse.
+**Tests.** `a_named_server_without_a_key_is_asked_again_for_what_a_dead_link_kept_back`, `a_long_delta_from_a_server_without_a_key_makes_way_for_blocks_if_connections_are_cut`, and the trial without its excuse.
 
-**Cost.** One more round trip for a first download from such a server. One that answers and then stalls holds a `fetch` up to four times as long. A delta from it still comes in one reply.
+**Cost.** One more round trip for a first download from such a server. One that answers and then stalls holds a `fetch` up to four times as long. A delta from it that breaks off costs a snapshot.

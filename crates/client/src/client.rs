@@ -7,7 +7,7 @@ mod turns;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lanternway_files::config::FileError;
-use lanternway_format::{LeanDocument, Network, Period, Schedule, Timestamp, Trust};
+use lanternway_format::{DocumentId, LeanDocument, Network, Period, Schedule, Timestamp, Trust};
 use tokio::sync::{Notify, watch};
 
 use crate::lists::Lists;
@@ -84,6 +84,8 @@ pub(crate) struct Held {
     latest_forsaken: Option<Period>,
     /// The documents after this period have been given up, and their files are still to be removed.
     pub forsaken_after: Option<Period>,
+    /// The base of a plain delta that broke off. That comes in one reply, which a link that cuts connections never passes.
+    pub broken_base: Option<DocumentId>,
     /// The newest list whose parent the servers were asked for in vain.
     pub parent_sought_of: Option<Period>,
 }
@@ -164,6 +166,7 @@ impl Client {
             doubts: Doubts::default(),
             latest_forsaken: None,
             forsaken_after: None,
+            broken_base: None,
             parent_sought_of: None,
         });
         let client = Self(Arc::new(Shared {

@@ -202,6 +202,12 @@ impl Client {
     ) -> (Via, Report) {
         let settings = &self.0.settings;
         let mut assembler = Assembler::new(self, attempt.wanted, lease);
+        // A snapshot comes in blocks, but only that of the list in use.
+        let broken = self
+            .held()
+            .broken_base
+            .filter(|_| attempt.time_to_top.is_none());
+        assembler.base.take_if(|it| Some(it.id()) == broken);
         let caches = Arc::new(self.caches_to_ask(&self.held()));
         // Guards are stored before they are used, or a client that is killed each time would wander.
         // If that fails the download still goes ahead, and the next save reports it.
@@ -305,6 +311,11 @@ impl Client {
         report.source.take_if(|_| via == Via::Unchanged);
         {
             let mut held = self.held();
+            let is_keyless = |it: &Fault| caches.describe(&it.cache).key.is_none();
+            let is_broken =
+                self.has_broken_off(&report) && report.faults.last().is_some_and(is_keyless);
+            let named = assembler.base.as_ref().map(|it| it.id());
+            held.broken_base = named.or(broken).filter(|_| is_broken);
             if let Some((base, found)) = assembler.base.zip(report.other_base) {
                 held.handle_other_base(base, found);
             }

@@ -26,8 +26,8 @@ const PLACES: [[usize; 4]; 6] = [
 ];
 /// How long a lookup's result is used. That covers most downloads, and a phone may then be on another network.
 const MEMORY: Duration = Duration::from_secs(10);
-/// A host with no network at all must still fail soon.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// A resolver repeats a lost question after 5 s. On a host with no network at all it fails at once.
+const PATIENCE: Duration = Duration::from_secs(7);
 /// A host may have an IPv4 address and a route that lead nowhere. Few working paths take this long to connect.
 const HEAD_START: Duration = Duration::from_secs(1);
 

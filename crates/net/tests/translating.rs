@@ -104,6 +104,20 @@ async fn an_ipv4_route_that_leads_nowhere_does_not_hide_the_translator() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_name_server_that_loses_a_question_does_not_hide_the_translator() {
+    let look_up = async |_| {
+        tokio::time::sleep(Duration::from_millis(5500)).await;
+        Ok(vec!["[64:ff9b::c000:aa]:0".parse().unwrap()])
+    };
+    let attempt = async |to: SocketAddr| match to {
+        SocketAddr::V4(_) => Err(ErrorKind::NetworkUnreachable.into()),
+        SocketAddr::V6(_) => Ok(()),
+    };
+    let server = "192.0.2.33:9".parse().unwrap();
+    Nat64::new().reach(server, look_up, attempt).await.unwrap();
+}
+
 /// A network of the test's own, with no route for IPv4. Its "name server" puts the translator on the loopback.
 #[cfg(target_os = "linux")]
 const SET_UP: &str = "set -e

@@ -4,8 +4,9 @@
 //! to a directory server. The guard is trusted with no more than the path of a direct client is, since questions are
 //! sealed and lists are signed. `journal/design/errands.md` says what each party can learn.
 
+use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use lanternway_download::Guards;
@@ -36,6 +37,8 @@ struct Order {
     server: Endpoint,
     /// Whether it may be an errand though a list seems usable.
     doubts_list: bool,
+    /// Whether the router was told that there is no guard.
+    lacks_guard: AtomicBool,
 }
 
 /// A connection that counts as failed, unless it is [forgotten](std::mem::forget).
@@ -70,7 +73,7 @@ pub enum ErrandError {
     UnknownServer(Endpoint),
     /// The first list must come by another way, since no guard is drawn from an expired one.
     #[error(
-        "the client has no stored guard within its reach, and draws none without a usable list"
+        "the client has no stored guard within its reach, and draws none without a usable list; import a list, or fetch one directly"
     )]
     NoGuard,
     /// Treat it as a failed connection to that guard.
@@ -85,7 +88,11 @@ impl Errand {
     pub fn guards(&self) -> Result<Vec<ErrandGuard>, ErrandError> {
         let order = self.0.upgrade().ok_or(ErrandError::NotAsked)?;
         match order.doubts_list || order.client.directory().is_err() {
-            true => order.client.guards_towards(&order.server),
+            true => (order.client.guards_towards(&order.server)).inspect_err(|it| {
+                order
+                    .lacks_guard
+                    .store(*it == ErrandError::NoGuard, Relaxed)
+            }),
             false => Err(ErrandError::HasList),
         }
     }
@@ -255,6 +262,7 @@ impl Transport for Routed {
                 client,
                 server: server.clone(),
                 doubts_list,
+                lacks_guard: AtomicBool::default(),
             });
             self.errands.open().push(Arc::downgrade(&order));
             let pending = Pending(failures);
@@ -264,7 +272,12 @@ impl Transport for Routed {
                     router.by_path(&order.client, server).await
                 }
                 Carrier::Router(router) => router.by_guard(Errand(Arc::downgrade(&order))).await,
-            }?;
+            };
+            // No server was tried, so neither they nor the network file are to blame.
+            let stream = stream.map_err(|cause| match order.lacks_guard.load(Relaxed) {
+                true => io::Error::new(io::ErrorKind::NotConnected, ErrandError::NoGuard),
+                false => cause,
+            })?;
             std::mem::forget(pending);
             if !doubts_list {
                 failures.store(0, Relaxed);

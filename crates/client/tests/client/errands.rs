@@ -249,6 +249,7 @@ async fn no_guard_is_drawn_from_a_shipped_list_that_has_expired() {
     let client = client.router(it.relays.clone()).build().unwrap();
     let error = client.refresh().await.unwrap_err().to_string();
     assert!(error.contains("no stored guard"), "{error}");
+    assert!(!error.contains("network file"), "{error}");
     assert_eq!(*it.relays.links.dialled.lock().unwrap(), []);
 }
 

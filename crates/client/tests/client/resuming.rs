@@ -268,3 +268,27 @@ async fn a_named_server_without_a_key_is_asked_again_for_what_a_dead_link_kept_b
         "it began anew"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_delta_from_a_server_without_a_key_makes_way_for_blocks_if_connections_are_cut() {
+    use crate::scripted::{HOUR, NO_QUEUE, Stage, answer, holding, period_header, refresh, url};
+
+    let stage = Stage::new(HOUR, 0..0);
+    let held = stage.list(90, &[], 0..2000);
+    let content = holding(&[&held, &stage.list(100, &[], 500..2500)]);
+    let time = stage.clone();
+    stage.put(0, move |mut call| {
+        let (now, content) = (time.now(), content.clone());
+        async move {
+            let Some(held @ 1..) = call.held() else {
+                return answer(call, 0, now, content, NO_QUEUE).await;
+            };
+            let delta = content(held).1.unwrap();
+            call.begin(200, &period_header(100), delta.len()).await?;
+            call.write(&delta[..16_000]).await?;
+            std::future::pending().await
+        }
+    });
+    let client = stage.client().only(url(0).parse().unwrap()).holding(held);
+    assert_eq!(refresh(&client.build().unwrap()).await.0, Some(100));
+}
