@@ -2,6 +2,7 @@
 
 use std::{io, thread::JoinHandle, time::Duration};
 
+use lanternway_server::restarted;
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
 
@@ -71,6 +72,17 @@ impl Threads {
         });
     }
 
+    /// The same for one that reads what peers or strangers say. After a panic it starts again, or one of them
+    /// could end all authorities.
+    pub fn keep_restarted<F: Future<Output = ()> + Send>(
+        &self,
+        runtime: &Handle,
+        name: &'static str,
+        start: impl FnMut() -> F + Send + 'static,
+    ) {
+        self.keep(runtime, async move { restarted(name, start).await });
+    }
+
     /// Waits for the threads, which frees the folders.
     pub async fn join(self) -> Result<(), Error> {
         let join_all = move || {
@@ -82,4 +94,19 @@ impl Threads {
             _ => Err(Error::Crashed),
         }
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_task_that_reads_others_words_stops_no_thread_by_its_panic() {
+    let (stop, (started, mut starts)) = (CancellationToken::new(), tokio::sync::mpsc::channel(2));
+    let threads = Threads::new(stop.clone());
+    threads.keep_restarted(&Handle::current(), "it", move || {
+        started.try_send(()).unwrap();
+        async { panic!("a bug") }
+    });
+    for _ in 0..2 {
+        starts.recv().await.unwrap();
+    }
+    assert!(!stop.is_cancelled());
 }

@@ -21,7 +21,7 @@ use lanternway_net::seal::SealingKey;
 use lanternway_net::{Backoff, Clock, Endpoint};
 use lanternway_server::{
     Archive, ArchiveError, Checkup, Courier, Finding, Follower, Limits, Meter, PrivatePort, Server,
-    only_when_woken, text_reply,
+    only_when_woken, restarted, text_reply,
 };
 use tokio::sync::watch;
 
@@ -300,7 +300,7 @@ async fn serve_until_closed(cache: &Cache, port: Port) -> &Cap {
     cache.routes.send_replace(Some(routes.clone()));
     let upkeep = async {
         tokio::select! {
-            never = follower.run() => never,
+            never = restarted("the follower", || follower.run()) => never,
             never = announce => never,
             never = check_up(network, &description, &status.checkup) => never,
             never = status.parts.run(archive) => never,
