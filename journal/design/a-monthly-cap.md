@@ -39,7 +39,7 @@ A closed cache closes its public port. The first version kept a stand-in server 
 
 ## What to count
 
-An interface's counters include other programs, and `TCP_INFO` would cost a call for each connection. So each read, write and connection is counted with its likely headers.
+An interface's counters include other programs, and `TCP_INFO` would cost a call for each connection. So each read, write and connection is counted with its likely headers. [Resent segments](../bugs/a-cap-missed-resent-segments.md) were added later.
 We compared that with the counters of a cache's own virtual Ethernet link, over IPv4, with no loss and no segmentation offload. Each is one run.
 
 | Traffic | Counted | On the link | Ratio |

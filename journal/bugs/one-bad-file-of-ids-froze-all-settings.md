@@ -1,0 +1,13 @@
+# One bad file of ids froze every setting
+
+Found by a model that tested release 0.6.
+
+**How it showed.** After a slip in a shared file, all nine operators rejected a relay in their own files, and it stayed `Valid`. A restart would have failed.
+
+**Cause.** The files of ids were read as part of the configuration, which fails as a whole.
+
+**Fix.** Each is read by itself, and keeps its last good content. A start has none, so it takes the lines that are good, and raises the alert. `--check` still refuses the file.
+
+**Test.** `a_file_that_is_mistyped_gone_or_hung_keeps_its_last_ids_and_holds_up_no_other`.
+
+**Cost.** An authority that starts while such a file is missing votes without its sanctions. It used not to vote at all.
