@@ -150,7 +150,7 @@ victims = [
     for name, folder, outlasts in [
         ("iota", "data/evidence", ALL),
         ("theta", "data", ()),
-        ("zeta", "keys", UNWRITABLE),
+        ("zeta", "keys", ()),
     ]
 ]
 victims += [
