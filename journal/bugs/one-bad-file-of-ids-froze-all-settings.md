@@ -8,6 +8,8 @@ Found by a model that tested release 0.6.
 
 **Fix.** Each is read by itself, and keeps its last good content. A start has none, so it takes the lines that are good, and raises the alert. `--check` still refuses the file.
 
-**Test.** `a_file_that_is_mistyped_gone_or_hung_keeps_its_last_ids_and_holds_up_no_other`.
+A model that tested this fix found that it had made a worse bug. An authority that started without the file took it to name nobody, and voted to lift its sanctions, while `/health` called each reboot safe. A rolling restart so freed a rejected relay. Now such an authority abstains on lifting that kind of sanction until it has read the file whole, and a reboot is called unsafe while a file is bad.
 
-**Cost.** An authority that starts while such a file is missing votes without its sanctions. It used not to vote at all.
+**Test.** `an_authority_that_has_not_read_all_its_ids_lifts_no_sanction`, and `a_file_that_is_mistyped_gone_or_hung_keeps_its_last_ids_and_holds_up_no_other`.
+
+**Cost.** An authority that starts while such a file is missing imposes none of its sanctions, and doesn't vote to give `Valid` back to anyone. It used not to vote at all.

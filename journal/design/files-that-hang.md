@@ -21,7 +21,9 @@ For stops, no list of threads would stay complete. So one thread ends any long-r
 
 `reproductions/scripts/bad_folders.py` fills a folder of each program, makes it read-only and hangs it, and asks every endpoint meanwhile. Its first run showed that [the signal itself could be lost](../bugs/a-signal-went-to-a-thread-that-waited-for-the-disk.md).
 
-It also showed what still waits, because it needs the folder:
+A model that tested these fixes found two more waits for a hung `evidence`, which that script had passed by chance: the monitor's survey of the votes, and each start. The survey now waits apart from the status, and a start lists that folder only after a voiding.
+
+The script also showed what still waits, because it needs the folder:
 
 - An authority whose key folder or data folder hangs is silent, and says so.
 - An archive doesn't answer for the history that is on the hung disk.

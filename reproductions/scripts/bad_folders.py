@@ -206,4 +206,6 @@ with ExitStack() as mending:
         processes.send(it.name, signal.SIGTERM)
     poll(lambda: all(processes.has_exited(it.name) for it in victims), STOP_S)
     faults += [f"{it.name} doesn't end on SIGTERM" for it in victims if not processes.has_exited(it.name)]
+    operators.start("iota")
+    faults += ["iota doesn't start without its votes"] * lags(Victim("iota", "", [], served("iota")))
 verdict(faults)

@@ -215,6 +215,7 @@ impl Config {
             max_cache_capacity: self.max_cache_capacity,
             reject: self.reject.clone(),
             bad_exits: self.bad_exits.clone(),
+            partly_unread: lanternway_format::Flags::empty(),
             pardoned: self.pardoned.clone(),
             settings: self.settings(),
             measurements,

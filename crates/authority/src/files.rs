@@ -23,7 +23,7 @@ use std::{
 };
 
 use lanternway_files::config::FileError;
-use lanternway_format::{Body, Period};
+use lanternway_format::{Body, Flags, Period};
 use lanternway_judge::Policy;
 use lanternway_monitor::NoPass;
 use lanternway_monitor::record::{
@@ -162,6 +162,9 @@ impl Files {
             let mut policy = config.policy(self.scanner.measurements());
             self.reject_files.add_to(&mut policy.reject);
             self.bad_exits_files.add_to(&mut policy.bad_exits);
+            let unread = &mut policy.partly_unread;
+            unread.set(Flags::VALID, self.reject_files.is_partly_unread());
+            unread.set(Flags::BAD_EXIT, self.bad_exits_files.is_partly_unread());
             self.state.policy.send_replace(Arc::new(policy));
         }
         let names = self.check_peer_names(&config);

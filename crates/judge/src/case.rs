@@ -91,6 +91,7 @@ impl Policy {
         // A bad exit could otherwise avoid the mark, or lose it, by turning into a cache and back.
         let was_relay = (case.subject.listed).is_some_and(|it| it.profile.role == Role::Relay);
         let can_be_bad = is_relay || was_relay || case.is_marked_as_bad() || case.past.has_hits();
+        let left_alone = left_alone | self.partly_unread;
         let is_named = |sanction| case.past.naming(self, sanction, profile).is_some();
         let verdicts = [
             (Flags::RUNNING, case.running),

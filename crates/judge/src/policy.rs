@@ -23,6 +23,8 @@ pub struct Policy {
     pub reject: Patterns,
     /// Who gets `BadExit`.
     pub bad_exits: Patterns,
+    /// The sanctions, `Valid` or `BadExit`, of whose list a part couldn't be read. It doesn't vote to lift those.
+    pub partly_unread: Flags,
     /// Who is judged without regard to its earlier addresses and family.
     pub pardoned: Patterns,
     /// The parameters and releases to vote for.

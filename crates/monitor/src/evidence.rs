@@ -79,7 +79,9 @@ impl EvidenceFolder {
 
     /// Adds to the stored records the uploads of the documents that this start voids.
     pub fn reserve_void(&self, stored: &mut Stored, network: &Network) -> Result<(), StartError> {
-        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        // Only if they are needed, since the folder may be a volume that hangs.
+        let list = || fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let files = std::iter::once_with(list).flatten();
         let periods = files.filter_map(|file| file.file_name().to_str()?.parse().ok().map(Period));
         let read = |period| binary::open(&self.read(period)?).ok();
         reserve_void_evidence(stored, network, periods, read)

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Check, NoPass, Outlook};
 use crate::record::{
-    CHANGED_CONFIGURATION, CONFIGURATION, HUNG_DATA, HUNG_KEYS, KEYS, NETWORK_FILE, ROOM, Record,
-    UNTRIED_CONFIGURATION,
+    BAD_EXITS_FILES, CHANGED_CONFIGURATION, CONFIGURATION, HUNG_DATA, HUNG_KEYS, KEYS,
+    NETWORK_FILE, REJECT_FILES, ROOM, Record, UNTRIED_CONFIGURATION,
 };
 
 /// An authority that starts within a skew and a grace of a cut sits that round out. The rest is a margin.
@@ -64,6 +64,9 @@ impl Reboot {
             _ if clock_jumped => {
                 NoPass::failed("not safe to reboot until its system clock is set right")
             }
+            (Some(file @ (REJECT_FILES | BAD_EXITS_FILES)), ..) => NoPass::Failed(format!(
+                "not safe to reboot, since it would forget the ids in one of its {file}"
+            )),
             (Some(file), ..) if file != UNTRIED_CONFIGURATION => NoPass::Failed(format!(
                 "not safe to reboot, since trouble with its {file} may keep it from starting"
             )),
@@ -105,6 +108,8 @@ pub(super) fn unfit_file(record: &Record) -> Option<&'static str> {
         HUNG_KEYS,
         HUNG_DATA,
         ROOM,
+        REJECT_FILES,
+        BAD_EXITS_FILES,
         UNTRIED_CONFIGURATION,
     ]
     .into_iter();

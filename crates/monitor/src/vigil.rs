@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lanternway_format::Body;
+use lanternway_format::{Body, Period};
 use lanternway_server::Archive;
 use tracing::{info, warn};
 
@@ -16,9 +16,29 @@ pub async fn keep(monitor: Arc<Monitor>) {
     let interval = (monitor.state.network.schedule().length / 8).min(MAX_INTERVAL);
     let (state, archive) = (monitor.state.clone(), monitor.archive.clone());
     tokio::task::spawn_blocking(move || recall(&state, &archive));
-    let (mut told, mut surveyed) = (Vec::new(), None);
+    tokio::join!(keep_surveyed(&monitor, interval), look(&monitor, interval));
+}
+
+/// The votes may have to be read, and the status must not wait for their disk.
+async fn keep_surveyed(monitor: &Arc<Monitor>, interval: Duration) {
+    let mut surveyed: Option<Arc<Body>> = None;
     loop {
-        survey_newest(&monitor, &mut surveyed);
+        let newest = monitor.state.newest_period();
+        if surveyed.as_ref().map_or(Period(0), |it| it.period) != newest {
+            let own = monitor.clone();
+            let survey = move || {
+                survey_newest(&own, &mut surveyed);
+                surveyed
+            };
+            surveyed = monitor.with_disk(survey).await.flatten();
+        }
+        tokio::time::sleep(interval).await;
+    }
+}
+
+async fn look(monitor: &Monitor, interval: Duration) {
+    let mut told = Vec::new();
+    loop {
         let status = monitor.status();
         let peer_port = alerts::peer_port(&monitor.state, &status).err();
         let seat = health::seat(&monitor.state, status.now).err();
@@ -43,9 +63,6 @@ pub async fn keep(monitor: Arc<Monitor>) {
 /// is usually the next one's parent.
 fn survey_newest(monitor: &Monitor, last: &mut Option<Arc<Body>>) -> Option<()> {
     let (state, list) = (&monitor.state, monitor.state.list.borrow().clone()?);
-    if last.as_ref().is_some_and(|it| it.period == list.period) {
-        return None;
-    }
     let parent_period = list.parent.map(|it| it.period);
     last.take_if(|it| Some(it.period) != parent_period);
     let evidence = monitor.evidence_folder.opened(state, list.period)?;

@@ -49,6 +49,11 @@ impl IdFiles {
         })
     }
 
+    /// Whether one of them may name relays that the authority has never seen there.
+    pub fn is_partly_unread(&self) -> bool {
+        self.0.values().any(|file| !file.has_been_good)
+    }
+
     pub fn add_to(&self, patterns: &mut Patterns) {
         if !self.0.is_empty() {
             let mut all = Vec::from(std::mem::take(patterns));
@@ -149,7 +154,9 @@ mod tests {
         };
         write(0, format!("{}\nslip\n", id(8)));
         expect(&mut files, 2, "line 2");
-        assert_eq!(named(&mut IdFiles::default(), &paths), [2, 8]);
+        let mut restarted = IdFiles::default();
+        assert_eq!(named(&mut restarted, &paths), [2, 8]);
+        assert!(restarted.is_partly_unread() && !files.is_partly_unread());
         fs::remove_file(&paths[0]).unwrap();
         expect(&mut files, 3, "No such file");
         let hang = files.0.get_mut(&paths[0]).unwrap().reader.stall();

@@ -1,8 +1,10 @@
 //! Asking one mirror, and what the client makes of its answer.
 
 use bytes::Bytes;
+use std::pin::pin;
+
 use lanternway_codec::mirror::{self, Base, Folder, Head, Update, Want};
-use lanternway_download::{MirrorVisit, Offence, Prefix};
+use lanternway_download::{MirrorVisit, Offence, Prefix, unless_mishap};
 use lanternway_format::{Digest, Document, DocumentId, Form, LeanDocument, Period, Trust};
 use lanternway_net::time::Instant;
 
@@ -40,11 +42,19 @@ impl Client {
         seen: Option<Period>,
     ) -> Haul {
         let mut reader = Reader::new(self, mirror, lease);
-        let mut assembler = reader.update(wanted, seen).await;
-        if assembler.needs_whole {
+        let read = unless_mishap(pin!(async {
+            let assembler = reader.update(wanted, seen).await;
+            if !assembler.needs_whole {
+                return assembler;
+            }
             self.0.settings.holding.ask_for_whole();
-            assembler = reader.update(wanted, seen).await;
-        }
+            reader.update(wanted, seen).await
+        }))
+        .await;
+        let assembler = read.unwrap_or_else(|mishap| {
+            reader.visit.blame(mishap.into());
+            Assembler::new(self, wanted, lease)
+        });
         let Assembler { via, premature, .. } = assembler;
         let mut report = reader.visit.report;
         report.source = (via != Via::Unchanged || !premature.is_empty()).then(|| mirror.into());
@@ -88,9 +98,17 @@ impl Client {
                 continue;
             }
             let reader = &mut Reader::new(self, url, &lease);
-            match mirror::annex(reader, &trust, list, base, crate::random::random()).await {
-                Ok(whole) => return Some(whole),
-                Err(error) => faults.push(format!("{url}: {error}")),
+            let annex = pin!(mirror::annex(
+                reader,
+                &trust,
+                list,
+                base,
+                crate::random::random()
+            ));
+            match unless_mishap(annex).await {
+                Ok(Ok(whole)) => return Some(whole),
+                Ok(Err(error)) => faults.push(format!("{url}: {error}")),
+                Err(mishap) => faults.push(format!("{url}: {mishap}")),
             }
         }
         None

@@ -388,6 +388,14 @@ fn a_reboot_is_not_safe_while_a_file_that_the_start_needs_is_unfit() {
         );
     }
     let scene = Scene::new();
+    (scene.state.record()).note(crate::record::REJECT_FILES, Err::<(), _>("it is gone"));
+    assert!(
+        scene
+            .status()
+            .reboot_advice()
+            .contains("would forget the ids")
+    );
+    let scene = Scene::new();
     scene
         .state
         .record()

@@ -436,6 +436,10 @@ pub fn reserve_void_evidence(
 ) -> Result<(), StartError> {
     let used = records::periods_used(stored)?;
     let mut voided = Vec::from_iter(used.filter_map(|it| network.void_around(it)));
+    // To list the `periods` may take a disk that hangs, and that a start doesn't otherwise need.
+    if voided.is_empty() {
+        return Ok(());
+    }
     for period in BTreeSet::from_iter(periods).into_iter().rev() {
         let is_voided = (network.void_around(period)).is_some_and(|it| voided.contains(&it));
         let Some(Evidence {

@@ -173,3 +173,25 @@ async fn an_index_that_is_being_copied_costs_no_list() {
     (scene.net.a.state().files).insert("v1/newest.txt".into(), Vec::new());
     assert_eq!(outcome(&refresh(scene.from(&[A])).await).0, 99);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bug_that_one_mirror_sets_off_costs_only_that_mirror() {
+    use lanternway_net::{Connecting, Endpoint, Transport};
+
+    struct Buggy(Box<dyn Transport>);
+    impl Transport for Buggy {
+        fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+            assert_ne!(server.to_string(), "b.test:80", "a bug");
+            self.0.connect(server)
+        }
+    }
+    let scene = Scene::new(&[]);
+    scene.publish(100);
+    let from = |sources| {
+        let buggy = Buggy(Box::new(scene.net.clone()));
+        scene.from(sources).transport(buggy).build().unwrap()
+    };
+    let error = from(&[B]).refresh().await.unwrap_err();
+    assert!(error.to_string().contains("a bug"), "{error}");
+    assert_eq!(outcome(&from(&[B, A]).refresh().await.unwrap()).0, 100);
+}

@@ -143,3 +143,18 @@ async fn newcomers_give_no_use_to_a_new_relay_that_half_of_the_votes_reject() {
         assert_eq!(flags[1..], [Flags::RUNNING; 2]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_authority_that_has_not_read_all_its_ids_lifts_no_sanction() {
+    for sanction in SANCTIONS {
+        let mut chain = Chain::new([]);
+        name(&chain, ALL, sanction, &["127.0.0.0/16"]);
+        chain.round(&[]).await;
+        name(&chain, ALL, sanction, &[]);
+        for (unread, is_lifted) in [(sanction, false), (Flags::empty(), true)] {
+            chain.set(ALL, |policy| policy.partly_unread = unread);
+            chain.round(&[]).await;
+            assert_eq!(is_good(chain.entry(0)), is_lifted, "{sanction}");
+        }
+    }
+}
