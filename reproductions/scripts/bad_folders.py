@@ -9,10 +9,11 @@ import os
 import re
 import signal
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from rig.hosts import HERE
@@ -27,10 +28,18 @@ from rig.web import ask
 ANSWER_S = 20
 CATCH_UP_S = 60
 STOP_S = 20
-DOWNLOADS = "/v1/document /v1/document/1 /v1/annex/1 /v1/update/0 /v1/update/1 /v1/before/2 /v1/outline".split()
+DOWNLOADS = [
+    "/v1/document",
+    "/v1/document/1",
+    "/v1/annex/1",
+    "/v1/update/0",
+    "/v1/update/1",
+    "/v1/before/2",
+    "/v1/outline",
+]
 MONITORING = ["/health", "/", "/metrics"]
-AUTHORITYS = "/v1/status /v1/votes /?q=a /v1/evidence/1 /v1/log/checkpoint".split()
-ARCHIVES = "/health / /v1/archive".split()
+AUTHORITYS = ["/v1/status", "/v1/votes", "/?q=a", "/v1/evidence/1", "/v1/log/checkpoint"]
+ARCHIVES = ["/health", "/", "/v1/archive"]
 HISTORY = ("/v1/relays", "/v1/document/1", "/v1/totals.csv", "/v1/votes/1")
 UNWRITABLE = ("full", "read_only")
 ALL = (*UNWRITABLE, "hung")
@@ -132,9 +141,11 @@ def judge(victim: Victim, fault: str) -> Iterator[str]:
         yield "falls behind"
 
 
-def blame(when: str, find: Callable[[Victim], list[str]]) -> None:
+def blame(when: str, find: Callable[[Victim], Iterable[str]]) -> None:
     with ThreadPoolExecutor(len(victims)) as pool:
-        for victim, found in zip(list(victims), pool.map(find, list(victims)), strict=True):
+        for victim, found in zip(
+            list(victims), pool.map(lambda it: list(find(it)), list(victims)), strict=True
+        ):
             if processes.has_exited(victim.name):
                 found = [f"has exited: {processes.log(victim.name)[-300:]}"]
                 victims.remove(victim)
@@ -194,7 +205,7 @@ for kind in kinds:
     with ExitStack() as mending:
         for it in victims:
             mending.enter_context(kind(it.folder))
-        blame(f"with {kind.__name__}", lambda it: list(judge(it, kind.__name__)))
+        blame(f"with {kind.__name__}", partial(judge, fault=kind.__name__))
     blame(f"after {kind.__name__}", lambda it: ["doesn't catch up"] * lags(it))
     network.say(f"{kind.__name__} is over")
 
