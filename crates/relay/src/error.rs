@@ -37,6 +37,12 @@ pub enum RelayError {
         member.display()
     )]
     FamilyElsewhere { key: PathBuf, member: PathBuf },
+    #[error(
+        "{} is missing, and other relays may be in its family; bring this relay a family certificate, put that key back, or delete {} to found another family",
+        key.display(),
+        trace.display()
+    )]
+    FamilyKeyGone { key: PathBuf, trace: PathBuf },
     #[error("the relay in {} has {what} too; each needs its own", other.display())]
     Taken { what: String, other: PathBuf },
     #[error("there is no authority {name}; they are {known}")]

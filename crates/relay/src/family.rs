@@ -81,6 +81,9 @@ impl Sources<'_> {
             }
             _ => None,
         };
+        if let Some((path, key)) = self.key.zip(key.as_ref()).filter(|_| self.may_write) {
+            leave_trace(path, key);
+        }
         let statement = Descriptor::family_statement(self.network, self.identity);
         let given = key.map(|it| Consent(it.public(), it.sign(&statement)));
         // With offline keys, the last one may have come from a certificate that a renewal has left out.
@@ -96,10 +99,16 @@ impl Sources<'_> {
 
     fn found(&self, path: &Path) -> Result<SecretKey, RelayError> {
         let _founding = (self.neighbours.founding.lock()).expect("no holder panics");
+        // The key comes before its trace, so another agent may be making both just now.
+        let (trace, is_traced) = (trace_of(path), is_there(&trace_of(path)));
         if !is_there(path) {
             if let Some(member) = self.neighbours.member(path) {
                 let key = path.into();
                 return Err(RelayError::FamilyElsewhere { key, member });
+            }
+            if is_traced {
+                let key = path.into();
+                return Err(RelayError::FamilyKeyGone { key, trace });
             }
             if !self.may_write {
                 return Ok(SecretKey::generate());
@@ -107,5 +116,18 @@ impl Sources<'_> {
             warn!("{} is missing, so a new family is made", path.display());
         }
         Ok(config::read_or_create_key(path)?)
+    }
+}
+
+/// Stays when the key is taken offline. Separate agents that name one key can't see each other's folders.
+fn trace_of(key: &Path) -> PathBuf {
+    key.with_added_extension("id")
+}
+
+/// Where that can't be written, no new key can be made either.
+fn leave_trace(path: &Path, key: &SecretKey) {
+    let (trace, line) = (trace_of(path), format!("{}\n", key.public().id()));
+    if config::read_text(&trace, 1024).ok().as_ref() != Some(&line) {
+        let _ = config::write_atomically(&trace, line.as_bytes());
     }
 }

@@ -339,3 +339,20 @@ async fn a_repeated_run_fetches_neither_a_snapshot_nor_an_annex() {
     world.run(Standing::Active).await.unwrap();
     assert_eq!(world.long_downloads.load(Relaxed), 0);
 }
+
+#[tokio::test]
+async fn a_new_relay_founds_no_family_in_place_of_a_key_that_has_gone_offline() {
+    let mut world = World::new().await;
+    world.family_key = Some("family.key");
+    world.run(Standing::Active).await.unwrap();
+    for name in ["family.key", "identity.key", "descriptor"] {
+        fs::remove_file(world.dir().join(name)).unwrap();
+    }
+    let refusal = world.run(Standing::Active).await.unwrap_err().to_string();
+    assert!(
+        refusal.contains("other relays may be in its family"),
+        "{refusal}"
+    );
+    fs::remove_file(world.dir().join("family.key.id")).unwrap();
+    world.run(Standing::Active).await.unwrap();
+}
