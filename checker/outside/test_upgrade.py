@@ -255,7 +255,9 @@ def test_the_upgrade_notices_each_restored_backup_and_nothing_else(bare: Testnet
         net.up("--period", "8s", "--relays", "20", "--caches", "1")
         net.on_time(net.next_round(), net.authorities)
     # No vote follows the backups, so peers can't expose them.
-    restores = ["cp backup/data/records.* data/", "cp -a backup/. .", "cp -r backup/. ."]
+    # From release 0.6 on, a table's first file is written once, and its changes go to a second.
+    table = "records.*" if binary == PREVIOUS else "records.redb"
+    restores = [f"cp backup/data/{table} data/", "cp -a backup/. .", "cp -r backup/. ."]
     restored = net.authorities[: len(restores)]
     for node in restored:
         for folder in ("keys", "data"):

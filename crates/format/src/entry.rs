@@ -13,6 +13,7 @@ use crate::{
 
 /// The word that follows an entry's contact in the annex, if scanners gave it its weight.
 const MEASURED: &str = "measured";
+const GUEST: &str = "guest";
 
 /// What a relay says of itself, and what the authorities say of it: its lines of the document and
 /// of the annex together.
@@ -105,6 +106,17 @@ impl Entry {
         } else {
             Extension::default()
         };
+    }
+
+    /// Whether its address has no place for it, so that it is valid only while one of the holders is down.
+    pub fn is_guest(&self) -> bool {
+        (self.annex_extension.as_str().split(' ')).any(|word| word == GUEST)
+    }
+
+    /// Records that, after the further words that it has.
+    pub fn mark_as_guest(&mut self) {
+        let text = format!("{} {GUEST}", self.annex_extension.as_str());
+        self.annex_extension = text.parse().expect("a few words");
     }
 
     /// Whether clients use it: it is `Running` and `Valid`.

@@ -31,26 +31,27 @@ pub(crate) struct AddressClaim {
 pub(crate) struct Turn {
     /// The parent gave it no place on this host.
     is_outsider: bool,
-    /// It has no age yet. Before version 8, age doesn't count.
-    is_new: bool,
-    /// The height from which the parent counts its age.
+    /// The parent did not have it in use there.
+    was_idle: bool,
+    /// From version 8 on, the height from which its age counts.
     since: Height,
 }
 
 impl Turn {
-    pub fn of(version: Version, rules: &Rules, before: Option<&Entry>, entry: &Entry) -> Self {
+    pub fn of(version: Version, before: Option<&Entry>, entry: &Entry) -> Self {
         let stays = before.filter(|it| Crowding::same_host(&it.profile, &entry.profile));
-        let has_place = match version >= Version::V8 {
-            true => wants_a_place,
-            false => Entry::is_usable,
+        let was_idle = !stays.is_some_and(Entry::is_usable);
+        let (is_outsider, since) = match version >= Version::V8 {
+            true => {
+                let holds = stays.is_some_and(|it| wants_a_place(it) && !it.is_guest());
+                (!holds, entry.listed_since)
+            }
+            false => (was_idle, Height::ZERO),
         };
-        let has_aged =
-            |it: &&Entry| it.listed_since < it.idle_since.unwrap_or(rules.height().before(1));
-        let aged = before.filter(|it| version >= Version::V8 && has_aged(it));
         Self {
-            is_outsider: !stays.is_some_and(has_place),
-            is_new: aged.is_none(),
-            since: aged.map_or(Height::ZERO, |it| it.listed_since),
+            is_outsider,
+            was_idle,
+            since,
         }
     }
 }
@@ -72,7 +73,7 @@ pub(crate) fn limit(
     let mut places = crowding.clone();
     for index in in_turn {
         let entry = &mut entries[index];
-        let is_past_the_limit = version >= Version::V8
+        let has_no_place = version >= Version::V8
             && wants_a_place(entry)
             && places.add(entry.profile.address()).is_err();
         if entry.is_usable() {
@@ -83,13 +84,9 @@ pub(crate) fn limit(
                 entry.second_confirmed = crowding.add(second(entry)).is_ok();
             }
         }
-        // A newcomer may use the place of one that is down, until that returns. It doesn't begin to age meanwhile:
-        // nor does the idle entry, which would otherwise come second after its next outage.
-        if is_past_the_limit
-            && claims[index].turn.is_new
-            && (entry.is_usable() || entry.idle_since.is_none())
-        {
-            (entry.listed_since, entry.idle_since) = (rules.height(), None);
+        // It may use the place of one that is down. The mark keeps it from passing for the holder when that returns.
+        if has_no_place && wants_a_place(entry) {
+            entry.mark_as_guest();
         }
     }
     if claims.iter().any(|claim| claim.second_answers) {

@@ -302,12 +302,7 @@ impl Merger<'_> {
         let verdict = continued.and_then(|(_, before)| self.second_answers(before, profile));
         entry.second_confirmed &= verdict != Some(false);
         let claim = AddressClaim {
-            turn: Turn::of(
-                self.version,
-                self.rules,
-                parent.map(|(_, before)| before),
-                entry,
-            ),
+            turn: Turn::of(self.version, parent.map(|(_, before)| before), entry),
             second_answers: verdict == Some(true) && !entry.second_confirmed,
         };
         if self.version >= Version::V4 {

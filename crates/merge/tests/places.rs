@@ -18,10 +18,16 @@ struct Host {
     world: World,
     relays: Vec<u32>,
     revision: u32,
+    /// Those that upload another address.
+    away: Range<usize>,
 }
 
 impl Host {
     fn new(version: Version) -> Self {
+        Self::after(version, |_| {})
+    }
+
+    fn after(version: Version, earlier: impl FnOnce(&mut Self)) -> Self {
         let mut world = World::new([]);
         let mut body = (**world.parent.unverified_body()).clone();
         body.params.insert("max-per-ipv4".parse().unwrap(), 2);
@@ -33,9 +39,11 @@ impl Host {
             world,
             relays,
             revision: 0,
+            away: NONE,
         };
-        host.step(OLD, OLD);
-        assert_eq!(host.step(NONE, OLD), [2, 3]);
+        earlier(&mut host);
+        host.step(OLD, ALL);
+        assert!(host.step(NONE, ALL).ends_with(&[2, 3]));
         host
     }
 
@@ -49,7 +57,8 @@ impl Host {
         self.revision += 1;
         let upload = |place: usize| {
             self.world.upload(self.relays[place], |it| {
-                (it.ipv4, it.revision) = (testing::entry(0).profile.ipv4, self.revision)
+                let address = self.away.contains(&place).into();
+                (it.ipv4, it.revision) = (testing::entry(address).profile.ipv4, self.revision)
             })
         };
         let uploads = Vec::from_iter(uploading.map(upload));
@@ -70,7 +79,9 @@ impl Host {
         };
         vote.settings.params = self.world.parent.unverified_body().params.clone();
         let body = (self.world).merge(&vec![vote; 9], &Vec::from_iter(&uploads));
-        self.world.parent = UnverifiedDocument::new(body, Vec::new());
+        let written = UnverifiedDocument::new(body, Vec::new());
+        self.world.parent =
+            UnverifiedDocument::parse(written.text(), &written.annex_text()).unwrap();
         let usable = self.world.entries().iter().filter(|it| it.is_usable());
         usable.map(|it| self.place(it)).collect()
     }
@@ -104,15 +115,28 @@ fn newcomers_use_their_places_only_while_they_are_down_however_often_and_long() 
 }
 
 #[test]
-fn newcomers_begin_to_age_once_those_have_been_dropped() {
+fn newcomers_hold_the_places_once_those_have_been_dropped() {
     let mut host = Host::new(Version::NEWEST);
     host.step(NEW, NEW);
-    let since = |host: &Host| host.world.entries()[0].listed_since;
     while host.world.entries().len() > 2 {
-        assert_eq!(since(&host), host.world.parent.unverified_body().height);
+        assert!(host.world.entries()[0].is_guest());
         host.step(NONE, NEW);
     }
-    let first = since(&host);
+    assert_eq!(host.step(NONE, NEW), [0, 1]);
+    assert_eq!(host.step(NONE, NONE), []);
+    assert_eq!(host.step(OLD, ALL), [0, 1]);
+}
+
+#[test]
+fn older_relays_that_move_in_during_an_outage_give_the_places_back() {
+    let mut host = Host::after(Version::NEWEST, |host| {
+        host.away = NEW;
+        host.step(NEW, NEW);
+        host.step(NONE, NEW);
+    });
+    assert_eq!(host.step(NONE, NEW), [0, 1]);
+    host.away = NONE;
+    host.step(NEW, NEW);
     assert_eq!([0; 3].map(|_| host.step(NONE, NEW)), [[0, 1]; 3]);
-    assert_eq!(since(&host), first);
+    assert_eq!([0; 2].map(|_| host.step(NONE, ALL)), [[2, 3]; 2]);
 }

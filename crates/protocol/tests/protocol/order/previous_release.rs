@@ -27,6 +27,22 @@ fn an_answer_to_a_catch_up_counts_though_it_speaks_of_acceptances() {
     assert!(rig.upload(&rig.revision(1, 2)).is_ok());
 }
 
+#[test]
+fn an_acceptance_that_it_holds_back_after_a_loss_is_seconded() {
+    let mut rig = Rig::new();
+    let (selection, asked) = (digest(1), rig.time());
+    let question = lanternway_protocol::message::Question { selection, asked };
+    let ask = Message::AskTaken {
+        question,
+        height: rig.height(),
+        keys: vec![(testing::entry(1).id(), nth(1), digest(2))],
+    };
+    rig.forget();
+    rig.hear(1, ask).unwrap();
+    let mask = u64::MAX;
+    assert_eq!(rig.sent(1), [Message::Taken { question, mask }]);
+}
+
 /// A height, and the first variant of an enum.
 fn signed(descriptor: &SignedDescriptor) -> (Height, u32, Bytes) {
     (Height(START), 0, descriptor.bytes().clone())
