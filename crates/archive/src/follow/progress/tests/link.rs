@@ -156,3 +156,11 @@ fn two_liars_cost_no_votes_that_were_due_at_the_start_on_a_link_with_a_tenth_to_
     let delays = delays_if_kept(HISTORY_DOCUMENTS as u32, 400, 168, 2, |_| 0.9);
     assert_within(60, &delays[120..330]);
 }
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "votes have expired")]
+fn a_new_archive_on_a_slow_link_gets_all_votes_that_were_still_kept_when_it_began() {
+    let delays = delays_if_kept(HISTORY_DOCUMENTS as u32, 300, 168, 1, |_| 0.4);
+    assert!(!delays.contains(&None), "votes have expired");
+}
