@@ -12,7 +12,9 @@ impl Authority {
     /// Publishes a peer's document, unless the round puts it off.
     pub(super) fn adopt(&mut self, document: UnverifiedDocument) -> Result<(), VerifyError> {
         // Votes of another committee don't count in our round, so no leader could bring its document in.
-        let is_later = document.unverified_body().epoch() > self.round.epoch();
+        // Nor would one come from five who have left for a hand-over, which only a newer document can show to be true.
+        let is_later =
+            document.unverified_body().epoch() > self.round.epoch() || self.seating.is_outrun;
         match is_later || self.round.would_take(&self.cx, document.period()) {
             true => self.adopt_at_once(document),
             // Its sender is still to blame for a bad one.

@@ -62,6 +62,8 @@ impl Seating {
         if self.pending().is_none() && self.is_worth_following(cx, handover) {
             self.take_up(effects, handover)?;
         }
+        let are_five = self.confirmations_of(cx, handover).count() >= cx.enough_peers();
+        self.is_outrun = (self.is_outrun || are_five) && self.pending().is_none();
         // Under release 0.1 a member pledged as soon as it had the approvals, and nothing had a rank. If too few
         // did to be followed, they would sit out for good. So we ask a document to name it.
         if self.expected(handover.epoch).is_none() && releases.iter().any(|it| check(it).is_some())
@@ -87,12 +89,14 @@ impl Seating {
     /// Three confirmations include an honest one. Once anyone has six, the three honest ones that are
     /// sure to be connected thus bring along all who have the newest document. But an authority that is
     /// behind may count a key that is long revoked, and three could then bring back a hand-over that was
-    /// withdrawn. So if our document doesn't name it, we give only the last confirmation of the six.
+    /// withdrawn. So if our document doesn't name it, we give only the last confirmation of the six. Three
+    /// revoked keys could make up the other five, so five peers must also have answered from their own addresses.
     fn is_worth_following(&self, cx: &Context, handover: &Handover) -> bool {
         let is_named = (self.named.as_ref()).is_some_and(|it| it.digest() == handover.digest());
         let count = self.confirmations_of(cx, handover).count();
+        let is_level = || cx.peers_not_past(cx.newest_period()) >= cx.enough_peers();
         count > cx.committee.liars()
-            && (is_named || count >= cx.enough_peers())
+            && (is_named || count >= cx.enough_peers() && is_level())
             && !self.voided.bars(handover)
     }
 
