@@ -280,7 +280,10 @@ def test_the_upgrade_notices_each_restored_backup_and_nothing_else(bare: Testnet
 def files_of(node: Node) -> dict[Path, bytes]:
     runtime = Path(tomllib.loads((node.home / "config.toml").read_text())["runtime_dir"])
     paths = (path for folder in (node.home / "keys", node.home / "data", runtime) for path in folder.rglob("*"))
-    return {path: path.read_bytes() for path in paths if path.is_file() and path.suffix != ".draft"}
+    # Release 0.6 locks the runtime folder by an empty file, before it reads any version.
+    lock = runtime / ".in-use"
+    files = (path for path in paths if path.is_file() and path != lock)
+    return {path: path.read_bytes() for path in files if path.suffix != ".draft"}
 
 
 @needs_earlier
