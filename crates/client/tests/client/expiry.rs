@@ -89,7 +89,8 @@ async fn a_running_client_learns_at_its_start_that_its_list_has_expired() {
         for servers in [GUARD, FALLBACKS, AUTHORITIES] {
             machine.serve(servers, 107);
         }
-        sleep(link_comes_after + 2 * SECOND).await;
+        // The pauses double, and are drawn at random.
+        sleep(4 * link_comes_after + 2 * SECOND).await;
         assert_ne!(in_use(&client), Some(100));
         assert_eq!(client.newest_period(), Some(Period(107)));
         following.abort();
