@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs as _};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, process, thread};
@@ -17,6 +18,9 @@ use crate::{Endpoint, Host};
 
 /// How long a lookup may take before the addresses that the name last had are used.
 const PATIENCE: Duration = Duration::from_millis(500);
+
+/// So many processes, each forked from the one before, have a table of their own. Later ones share the last.
+const GENERATIONS: usize = 16;
 
 static SYSTEM: Names = Names::new(|name| Ok((name, 0).to_socket_addrs()?.collect()));
 
@@ -56,9 +60,12 @@ type Found = io::Result<Vec<SocketAddr>>;
 
 struct Names {
     resolver: fn(&str) -> Found,
-    /// Only a program's own files and signed hand-overs name hosts, so this stays small.
-    known: Mutex<BTreeMap<Arc<str>, Name>>,
+    /// Each with the id of its process, or 0. A fork may copy its parent's while that is locked.
+    tables: [(AtomicU32, Mutex<Table>); GENERATIONS],
 }
+
+/// Only a program's own files and signed hand-overs name hosts, so this stays small.
+type Table = BTreeMap<Arc<str>, Name>;
 
 #[derive(Default)]
 struct Name {
@@ -79,7 +86,7 @@ impl Names {
     const fn new(resolver: fn(&str) -> Found) -> Self {
         Self {
             resolver,
-            known: Mutex::new(BTreeMap::new()),
+            tables: [const { (AtomicU32::new(0), Mutex::new(Table::new())) }; GENERATIONS],
         }
     }
 
@@ -134,8 +141,13 @@ impl Names {
         })
     }
 
-    fn known(&self) -> MutexGuard<'_, BTreeMap<Arc<str>, Name>> {
-        self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    fn known(&self) -> MutexGuard<'_, Table> {
+        let own = process::id();
+        let claim = |owner: &AtomicU32| owner.compare_exchange(0, own, Relaxed, Relaxed);
+        let is_own = |(owner, _): &&_| claim(owner).err().is_none_or(|it| it == own);
+        let [earlier @ .., last] = &self.tables;
+        let (_, table) = earlier.iter().find(is_own).unwrap_or(last);
+        table.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -193,6 +205,14 @@ mod tests {
             thread::yield_now();
         }
         assert_eq!(SILENT_LOOKUPS.load(SeqCst), 1);
+    }
+
+    #[tokio::test]
+    async fn a_forked_child_does_not_wait_for_a_lock_that_its_parent_held() {
+        static NAMES: Names = Names::new(|_| Ok(at(1)));
+        std::mem::forget(NAMES.known());
+        NAMES.tables[0].0.store(process::id() + 1, SeqCst);
+        assert_eq!(NAMES.addresses(&"peer".into()).await.unwrap(), at(1));
     }
 
     #[tokio::test]

@@ -27,7 +27,12 @@ impl Proxies {
 pub(super) fn forwarded_for(headers: &HeaderMap) -> impl Iterator<Item = IpAddr> {
     let lines = headers.get_all("x-forwarded-for").iter().rev();
     let words = lines.flat_map(|line| line.as_bytes().rsplit(|byte| *byte == b','));
-    words.map_while(|word| str::from_utf8(word.trim_ascii()).ok()?.parse().ok())
+    words.map_while(|word| {
+        let word = str::from_utf8(word.trim_ascii()).ok()?;
+        // Some proxies add the client's port.
+        let with_port = || word.parse::<std::net::SocketAddr>().map(|it| it.ip());
+        word.parse().or_else(|_| with_port()).ok()
+    })
 }
 
 #[test]
@@ -44,6 +49,8 @@ fn a_header_is_believed_only_as_far_as_named_proxies_wrote_it() {
             "192.0.2.1",
         ),
         ("127.0.0.1", &["192.0.2.9, unknown"], "127.0.0.1"),
+        ("127.0.0.1", &["192.0.2.1:50000"], "192.0.2.1"),
+        ("127.0.0.1", &["[2001:db8::1]:50000"], "2001:db8::1"),
         ("127.0.0.1", &[], "127.0.0.1"),
         ("192.0.2.1", &["192.0.2.9"], "192.0.2.1"),
     ] {
