@@ -3,6 +3,7 @@
 mod beside;
 mod gaps;
 mod newest;
+mod news;
 mod progress;
 mod reports;
 mod requests;

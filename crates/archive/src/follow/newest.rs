@@ -10,7 +10,7 @@ use lanternway_fetch::{Rank, SourceError, open_patiently, rebuild};
 use lanternway_format::{Digest, Document, DocumentId, Period, Trust, UnverifiedDocument};
 use lanternway_net::http::{self, HttpError};
 use lanternway_net::wire::{self, MAX_UPDATE_BYTES, NOW_QUERY};
-use lanternway_net::{Backoff, Endpoint};
+use lanternway_net::{Backoff, Endpoint, system_time};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
@@ -44,6 +44,7 @@ async fn follow(shared: &Shared, server: &Endpoint, known: &Mutex<BTreeSet<Perio
     let mut failures = 0_u32;
     loop {
         seen = seen.filter(|list| shared.store.catalog().holds(*list));
+        let asked = system_time();
         let fetched = match seen {
             Some(_) => fetch_after(shared, server, seen).await,
             None => fetch_first(shared, server).await,
@@ -63,6 +64,7 @@ async fn follow(shared: &Shared, server: &Endpoint, known: &Mutex<BTreeSet<Perio
                 false
             }
         };
+        (shared.progress().news).note(server, is_done.then_some(asked));
         failures = if is_done {
             0
         } else {

@@ -5,12 +5,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternway_format::{Document, DocumentId, Period, Trust};
+use lanternway_format::{Document, DocumentId, Period, Timestamp, Trust};
 use lanternway_net::{Backoff, Endpoint, system_time};
 use lanternway_protocol::Evidence;
 use lanternway_server::HISTORY_DOCUMENTS;
 use tokio::time::Instant;
 
+use super::news::News;
 use super::turns::{Turns, Waits};
 use super::wants::{Gap, Want, gaps};
 use crate::Catalog;
@@ -19,7 +20,11 @@ use crate::Catalog;
 /// is down would otherwise keep `/health` and the tables waiting for hours after a start.
 const FAILURES_OF_THE_DOWN: u32 = 3;
 
+/// For so long a source's word on its newest list holds. It is asked at every tick, and may be slow to answer.
+const TICKS_OF_NEWS: u32 = 4;
+
 pub struct Progress {
+    pub news: News,
     /// What a client knows that holds the store's newest list.
     pub trust: Trust,
     /// Those of the network file and of that list. They keep lists for longer than the authorities do.
@@ -55,6 +60,7 @@ struct Miss {
 impl Progress {
     pub fn new(trust: Trust, named: Vec<Endpoint>, tick: Duration) -> Self {
         Self {
+            news: News::default(),
             fallbacks: fallbacks(&trust, None),
             trust,
             named,
@@ -226,6 +232,24 @@ impl Progress {
             .find(is_unasked)
             .filter(|_| self.is_current())
             .map(Want::period)
+    }
+
+    /// How many of these periods have begun since the newest list's, and may have had one. That is none once a quorum of
+    /// the authorities has had no later list. `None` until then, while any source has neither answered nor failed.
+    pub fn unheard(&self, periods: RangeInclusive<Period>, now: Timestamp) -> Option<u64> {
+        let schedule = self.trust.network().schedule();
+        let newest = self.catalog.newest().map_or(Period(0), |it| it.period);
+        let first = newest.next().max(*periods.start());
+        let last = schedule.period_at(now).min(*periods.end());
+        let since = (schedule.valid_after(last.next())).min(now - self.tick * TICKS_OF_NEWS);
+        let has_answered = |it: &Endpoint| self.news.has_answered(it, since);
+        if first > last
+            || self.authorities().filter(has_answered).count() >= self.trust.committee().quorum()
+        {
+            return Some(0);
+        }
+        let was_asked = |it| has_answered(it) || self.news.has_failed(it);
+        (self.sources().iter().all(was_asked)).then_some(last.0 - first.0 + 1)
     }
 
     fn is_current(&self) -> bool {

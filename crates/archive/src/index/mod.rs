@@ -22,7 +22,7 @@ use lanternway_format::{Document, DocumentId, Period, binary};
 use redb::{Database, ReadTransaction, ReadableDatabase as _, ReadableTable as _, TableDefinition};
 
 use crate::store::Shelf;
-use crate::{Hole, Store, locked};
+use crate::{Catalog, Hole, Store, locked};
 use guarded::GuardedFile;
 use leavers::LEAVERS;
 pub(crate) use query::parameters;
@@ -65,6 +65,17 @@ struct View {
     passed_over: BTreeMap<DocumentId, Totals>,
 }
 
+impl View {
+    /// It may lack a list that has just come, or tables would be refused for a moment in every period. But it must know
+    /// of any hole before that.
+    fn is_whole(&self, catalog: &Catalog) -> bool {
+        let is_known = |list: DocumentId| list.period <= self.newest.period();
+        let follows =
+            |list| !catalog.lacks_parent(list) && catalog.parent(list).is_none_or(is_known);
+        self.is_complete && (catalog.newest()).is_none_or(|it| is_known(it) || follows(it))
+    }
+}
+
 /// A shelf that doesn't match the chain.
 struct Task<'a> {
     shelf: Shelf,
@@ -104,24 +115,27 @@ impl Index {
     pub fn find(&self, query: &Query) -> anyhow::Result<Found> {
         self.read(|view| {
             let mut found = search::find(view, self.store.network().schedule(), query)?;
-            found.complete &= self.is_whole(view);
+            found.complete &= view.is_whole(&self.store.catalog());
             Ok(found)
         })
     }
 
     /// The totals of the first `most` lists of these periods. This fails until the lists held have been indexed.
     pub fn totals(&self, periods: RangeInclusive<Period>, most: usize) -> anyhow::Result<Table> {
-        let read = |view: &View| Ok((self.is_whole(view), totals::read(view, periods, most)?));
-        let (is_whole, table) = self.read(read)?;
-        ensure!(is_whole, "the index is still being made");
-        Ok(table)
-    }
-
-    /// A list that has just come doesn't count, or tables would be refused for a moment in every period.
-    fn is_whole(&self, view: &View) -> bool {
         let catalog = self.store.catalog();
-        let last_but_one = catalog.chain().iter().nth_back(1);
-        view.is_complete && last_but_one.is_none_or(|it| it.period <= view.newest.period())
+        let read = |view: &View| {
+            let table = totals::read(view, periods.clone(), most)?;
+            Ok((view.is_whole(&catalog), view.newest.period(), table))
+        };
+        let (is_whole, indexed, mut table) = self.read(read)?;
+        ensure!(is_whole, "the index is still being made");
+        let is_due = |it: &DocumentId| it.period > indexed && periods.contains(&it.period);
+        if let Some(new) = catalog.newest().filter(is_due) {
+            let totals = Totals::of(&self.list(new, None)?);
+            table.rows.push((new.period, totals));
+            table.rows.truncate(most);
+        }
+        Ok(table)
     }
 
     fn read<T>(&self, work: impl FnOnce(&View) -> anyhow::Result<T>) -> anyhow::Result<T> {

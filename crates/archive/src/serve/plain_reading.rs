@@ -322,6 +322,44 @@ fn a_table_with_a_hole_comes_once_every_source_has_denied_it_and_says_what_it_la
 }
 
 #[test]
+fn an_archive_that_is_behind_waits_for_its_sources_and_counts_the_periods_that_none_tells_of() {
+    let scene = Scene::new();
+    scene.add(CHAIN[..5].iter().copied());
+    let hear = |as_of| {
+        let mut progress = scene.shared.progress();
+        (progress.sources().iter()).for_each(|it| progress.news.note(it, as_of));
+    };
+    let missing = |until: u64| {
+        let reply = scene.get(&format!("/v1/totals.csv?until={until}"));
+        (reply.status() == 200).then(|| reply.headers()["lanternway-missing"].clone())
+    };
+    assert_eq!((missing(512).unwrap(), missing(513)), (0.into(), None));
+    for path in ["/v1/relays.csv", "/v1/relays.csv?at=513"] {
+        assert_eq!(scene.get(path).status(), 503);
+    }
+    assert_eq!(json(scene.get("/v1/relays").body())["complete"], false);
+    hear(None);
+    assert_eq!(missing(520).unwrap(), "8");
+    let schedule = scene.shared.store.network().schedule();
+    hear(Some(schedule.valid_after(Period(520))));
+    assert_eq!((missing(519).unwrap(), missing(520)), (0.into(), None));
+    hear(Some(system_time()));
+    assert_eq!(missing(9999).unwrap(), "0");
+}
+
+#[test]
+fn a_list_that_is_not_yet_indexed_has_its_row_and_hides_no_hole() {
+    let scene = Scene::new();
+    scene.add(CHAIN[..4].iter().copied());
+    scene.shared.store.add(&scene.lists[&512]).unwrap();
+    let table = scene.get("/v1/totals.csv?from=512&until=512").into_body();
+    assert!(String::from_utf8_lossy(&table).contains("\n512,"));
+    scene.settle();
+    scene.shared.store.add(&scene.lists[&1033]).unwrap();
+    assert_eq!(scene.get("/v1/totals.csv?until=513").status(), 503);
+}
+
+#[test]
 fn failed_reads_deny_nothing_and_are_forgotten_as_soon_as_the_disk_is_well() {
     for shelf in 0..3 {
         let scene = Scene::new();

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use http::StatusCode;
 use lanternway_format::Period;
+use lanternway_net::system_time;
 
 use crate::{
     Found, Hole, Query, Store,
@@ -21,6 +22,7 @@ pub type Refusal = (StatusCode, String);
 
 pub fn find(shared: &Shared, query: Result<Query, String>) -> Result<Found, Refusal> {
     let query = query.map_err(|cause| (StatusCode::BAD_REQUEST, cause))?;
+    let has_heard = unheard(shared, onward(Period(0))).is_ok();
     let mut found = shared.index.find(&query).map_err(unavailable)?;
     let progress = shared.progress();
     let is_final = |hole: &Hole| {
@@ -28,8 +30,15 @@ pub fn find(shared: &Shared, query: Result<Query, String>) -> Result<Found, Refu
             && !shared.store.doubts(hole.first..=hole.last)
     };
     found.complete &=
-        found.holes.iter().all(is_final) && !shared.store.doubts(onward(found.period));
+        has_heard && found.holes.iter().all(is_final) && !shared.store.doubts(onward(found.period));
     Ok(found)
+}
+
+/// How many of these periods, after the newest list's, may have had a list that no source gives. It refuses while one
+/// may yet give it. Ask this before reading the lists, or one that comes in between would be in neither.
+pub fn unheard(shared: &Shared, periods: RangeInclusive<Period>) -> Result<u64, Refusal> {
+    let count = shared.progress().unheard(periods, system_time());
+    count.ok_or_else(|| unavailable("this archive is still asking for newer lists; ask again"))
 }
 
 /// For what may be answered later.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use http::StatusCode;
 use lanternway_format::{Document, Fingerprint, Flags, Period, PublicKey, Schedule, Timestamp};
 
-use super::queries::{Refusal, ensure_known, find, onward, unavailable};
+use super::queries::{Refusal, ensure_known, find, onward, unavailable, unheard};
 use crate::Query;
 use crate::follow::{Shared, Want};
 use crate::index::{Row, parameters};
@@ -16,7 +16,7 @@ const MAX_ROWS: usize = 100_000;
 /// What can start a formula. Some spreadsheets take the wide forms too.
 const FORMULA_SIGNS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
-/// A row for each period's list, and the number of periods among them whose lists the archive lacks for good.
+/// A row for each period's list, and the number of periods among them whose lists the archive may lack, and can't get.
 pub fn totals(shared: &Shared, query: &str) -> Result<(Vec<u8>, u64), Refusal> {
     let schedule = shared.store.network().schedule();
     let (mut from, mut until) = (Period(0), Period(u64::MAX));
@@ -32,6 +32,7 @@ pub fn totals(shared: &Shared, query: &str) -> Result<(Vec<u8>, u64), Refusal> {
     if from > until {
         return Err(bad_request("`from` is after `until`".into()));
     }
+    let mut missing = unheard(shared, from..=until)?;
     let found = (shared.index.totals(from..=until, MAX_ROWS + 1)).map_err(unavailable)?;
     let mut first = from.max(Period(1));
     for (period, _) in &found.rows {
@@ -39,7 +40,6 @@ pub fn totals(shared: &Shared, query: &str) -> Result<(Vec<u8>, u64), Refusal> {
         first = period.next();
     }
     ensure_none_hides(shared, first..=until)?;
-    let mut missing = 0;
     for hole in &found.holes {
         let (first, last) = (hole.first.max(from), hole.last.min(until));
         if first > last {
@@ -132,6 +132,7 @@ fn last_family(shared: &Shared, relay: Fingerprint) -> Result<Option<PublicKey>,
 /// A period's own list, even if the chain passed over it. Clients of a period without one kept the last before it until
 /// that expired. The chain's next list must show that there was no other, or this may be a hole.
 fn list_in_use(shared: &Shared, at: Option<Period>) -> Result<Document, Refusal> {
+    unheard(shared, at.map_or(onward(Period(0)), |at| at..=at))?;
     let store = &shared.store;
     let (catalog, schedule) = (store.catalog(), store.network().schedule());
     let (chain, not_found) = (catalog.chain(), |cause| (StatusCode::NOT_FOUND, cause));

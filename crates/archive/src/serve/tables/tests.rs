@@ -28,6 +28,9 @@ impl Scene {
             .since(midnight);
         let net = TestNetwork::new(midnight - early, hour);
         let shared = Shared::open(folder.path(), net.network.clone(), Vec::new()).unwrap();
+        // These lists are old, and the network has ended.
+        let sources = shared.progress().sources();
+        (sources.iter()).for_each(|it| shared.progress().news.note(it, None));
         Self {
             net,
             store: shared.store.clone(),
