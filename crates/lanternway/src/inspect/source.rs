@@ -34,7 +34,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Split, table::printable};
 use archived::Pointers;
-pub use voids::{check_clock, check_voidings};
+pub use voids::{check_beside, check_clock, check_past_voidings, check_voidings};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a server has to itself before the next is asked too.
@@ -381,9 +381,6 @@ impl<'a> Source<'a> {
                 named.period
             )));
         }
-        parent
-            .iter()
-            .try_for_each(|it| check_voidings(&self.network, it))?;
         Ok(parent)
     }
 

@@ -56,6 +56,14 @@ table! {
     a_voiding:                                  "PPPPNN", "PPNPN";
     a_voiding_and_an_old_network_file:          "NNNNNN", "NNNNN";
     a_voiding_long_past_and_an_old_network_file: "PNNNNP", "PNNNN";
+    an_undone_voiding:                          "PPPPNP", "PPNPN";
+}
+
+#[test]
+fn a_list_that_names_an_undone_voiding_can_be_merged_again() {
+    let world = scenes::an_undone_voiding();
+    world.write_archive();
+    assert_eq!(world.answer("merge --period 6 --saved archive"), 'P');
 }
 
 /// An archive that stopped before the voiding has nothing that tells of it.
@@ -179,6 +187,19 @@ mod scenes {
         world.grow(12..=14);
         world.voided = voided;
         world.accuse(&world.net.signers[8], 13);
+        world
+    }
+
+    /// The last list to name it was passed over. The receipt is due in another that names it.
+    pub fn an_undone_voiding() -> World {
+        let (mut world, first, last) = (World::new(), Period(10), Period(11));
+        world.grow(2..=4);
+        world.voided = Some(VoidPeriods { first, last });
+        world.grow(5..=7);
+        world.void_lists = Vec::from_iter(world.chain.pop().map(|(list, _)| list));
+        world.voided = None;
+        world.grow(8..=13);
+        world.promise(1, 6);
         world
     }
 }

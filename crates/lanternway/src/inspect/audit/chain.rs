@@ -59,7 +59,7 @@ pub async fn run(options: &source::Options, reach: &Reach, output: &Output) -> a
             votes.look_for(&source, &oldest, None)?;
             break;
         };
-        let parent = match source.parent(&oldest).await {
+        let parent = match source.step_back(&oldest).await {
             Err(fork) if fork.is::<NoPass>() => return Err(found(fork)),
             parent => parent?,
         };
@@ -185,8 +185,9 @@ async fn check_rivals(
             && let Some((next, (_, named))) = walked.range(period..).next()
             && !named.is_some_and(|it| it == parent || it.period > parent.period)
         {
-            source::check_voidings(&source.network, &list)?;
-            source::check_clock(&source.network, &source.document(*next).await?)?;
+            let successor = source.document(*next).await?;
+            source::check_clock(&source.network, &successor)?;
+            source::check_beside(&source.network, &list, &[successor])?;
             return Ok(Err(NoPass::Failed(format!(
                 "the network has had two chains: the list of period {} was final, and that of period {next} doesn't build on it",
                 parent.period

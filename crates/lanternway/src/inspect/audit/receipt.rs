@@ -112,7 +112,7 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
             return output.conclude(&object("pending", None, None), text, check);
         }
     };
-    source::check_voidings(&source.network, &due)?;
+    source::check_past_voidings(&source.network, &due)?;
     source::check_clock(&source.network, &due)?;
     verify(&due)?;
     save()?;
@@ -297,7 +297,7 @@ async fn first_to_show(
         let Some(earlier) = document.body().parent else {
             return Ok((shown, None));
         };
-        document = match source.parent(&document).await? {
+        document = match source.step_back(&document).await? {
             Some(parent) => parent,
             None if shown.is_some() || !is_surely_later(newest, receipt) => {
                 return Ok((shown, Some(earlier.period)));
@@ -333,7 +333,7 @@ async fn first_from(
     // Behind a hole, a document is known to be an ancestor only from a final one on.
     let mut after_hole = None;
     while let Some(named) = document.body().parent.filter(|it| it.period >= period) {
-        if let Some(parent) = source.parent(&document).await? {
+        if let Some(parent) = source.step_back(&document).await? {
             after_hole.take_if(|_| document.body().follows_at_once());
             document = parent;
             if after_hole.is_none() {
