@@ -117,6 +117,7 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             Keyring::new(&keys).signer()?;
             let order = combine(&trust, &approvals)?;
             check_lifetime(&trust, &order)?;
+            check_is_due(&trust, &document, &order)?;
             let path = merge_order::installed_path(&keys);
             check_outranks_installed(&trust, &document, &order, &path)?;
             (order, path)
@@ -208,6 +209,18 @@ fn check_lifetime(trust: &Trust, order: &MergeOrder) -> anyhow::Result<()> {
         order.until <= last,
         "the order lasts until period {}, and none may last more than seven days, which is period {last} by this machine's clock; check the clocks, or draft it again",
         order.until
+    );
+    Ok(())
+}
+
+/// One from a drafter's clock that is ahead would wait in silence, and outrank those that are drafted after it.
+fn check_is_due(trust: &Trust, document: &LeanDocument, order: &MergeOrder) -> anyhow::Result<()> {
+    // Two right clocks can be on either side of a cut.
+    let latest = draft(trust, document, order.version).from.next();
+    ensure!(
+        order.from <= latest,
+        "the order begins only at {}; check the clocks of this machine and of the one that drafted it, and draft it again or install it then",
+        trust.network().schedule().valid_after(order.from)
     );
     Ok(())
 }

@@ -89,6 +89,14 @@ fn an_order_that_is_drafted_on_an_old_document_passes_all_that_can_have_been_car
 }
 
 #[test]
+fn an_order_from_a_clock_that_is_ahead_is_not_installed() {
+    let folder = founded();
+    let dir = folder.path();
+    draft(dir, "early", 3, 0);
+    fail(dir, &approved(dir, "early"), 1, "check the clocks");
+}
+
+#[test]
 fn an_order_that_lasts_more_than_seven_days_is_not_approved() {
     let folder = founded();
     draft(folder.path(), "lasting", 0, 100);
