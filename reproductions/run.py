@@ -35,7 +35,7 @@ class Case:
         if self.shows is None:
             return None if code == 0 else f"it exited with {code}"
         if code == 0:
-            return "the bug is gone: take it out of the list and docs/known-issues.md"
+            return "the bug is gone: take it out of the list and the README"
         return None if code == 1 and self.shows in output else f"it exited with {code}, and not for its bug"
 
 

@@ -25,7 +25,7 @@ No record had lost data or a wrong answer. Two faults cost a client its list unt
 - A `fetch` that was stopped for over 10 s in mid-download blamed its source and gave up, in 4 of 4 runs. A link that has delivered and then falls silent is now replaced. After that fix, 3 of 17 long fetches with a sleep still failed at a server with a key, and we didn't trace those.
 - A server whose key the network file lacks sends the update in one reply. Where each flow is cut at 6 to 30 kB, that never passes. A server with a key took 3.4 to 4.4 s.
 
-What remains of both is a [known issue](../../docs/known-issues.md), which the trial counts and doesn't fail on. We widened that excuse once, from sleeps and cut flows to outages and trickles, when those turned out to end in the same way.
+What remains of both is a [known issue](../../README.md#known-issues), which the trial counts and doesn't fail on. We widened that excuse once, from sleeps and cut flows to outages and trickles, when those turned out to end in the same way.
 One form may be the trial's own doing: a connection broke after 3 s behind a trickle, each time just after a kill had left the queue full, and that queue is on the server's host.
 
 Six runs with a vacant seat once missed most of their deadlines, while other work had the machine's load at 300. They broke no other promise of the five, and the same seeds passed when that work had ended.
