@@ -26,6 +26,7 @@ The proposal was to let a rebooted authority in, from the second view, if its di
 | Answers | Do rebooted peers count? | Snapshots | Result |
 |---|---|---|---|
 | 5 | No | 1 | Two documents, in 18 steps |
+| 6 | No | 2 | Safe in 1,544,576 states |
 | 6 | Yes | 1 | Safe in 405,882 states |
 | 6 | Yes | 2 | Two documents, in 19 steps |
 | 8 | Yes | 3 | Safe in 4,011,319 states |
