@@ -10,4 +10,6 @@
 
 **Test.** `a_list_that_the_clients_own_calls_void_is_refused_whatever_the_network_file_says`.
 
-**Cost.** A voiding that a list has recorded can't be taken back for readers that run on.
+The first fix carried a run on through later lists that lacked it. A model that tested it found that the runbook's undoing of a voiding then cost all its periods. Now the newest list decides, and a list that builds on it, or is too high to be from before the voiding, is taken.
+
+**Cost.** If a voiding is undone, a client that saw it and then slept into its periods may have no list until those are over.

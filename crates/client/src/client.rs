@@ -236,7 +236,7 @@ impl Client {
     /// Holds a verified document. It comes into use with the next save.
     pub(crate) fn adopt(&self, document: LeanDocument) {
         // It may have been verified before another download brought the news.
-        if self.held().trust.is_void(document.period()) {
+        if self.held().trust.voids(document.body()) {
             return;
         }
         let clock = &self.0.settings.clock;

@@ -91,7 +91,8 @@ impl Client {
         began: Moment,
         newest: Option<Period>,
     ) -> (Option<WrongClock>, bool) {
-        self.hear_denials_of_expiry(report);
+        self.held().doubts.asked_at = Some(began);
+        self.hear_denials_of_expiry(report).await;
         self.hear_of_expiry(report).await;
         let settled = self.hear_of_last_expiry(report).await;
         let settled = self.hear_dispute(report).await.or(settled);
@@ -159,7 +160,8 @@ impl Client {
         let (poll, before) = (self.ask_the_time(&self.caches(None)).await, self.judge());
         let heard = words(&poll);
         if !heard.is_empty() && !heard.iter().any(|it| before.says_expiring(it.time)) {
-            self.held().doubts.was_answered = Some(true);
+            let (moment, doubts) = (self.0.settings.clock.moment(), &mut self.held().doubts);
+            (doubts.was_answered, doubts.asked_at) = (Some(true), Some(moment));
         }
         let settled = match doubted(before) {
             Some(doubted) => self.settle_if_contested(&poll, doubted).await,

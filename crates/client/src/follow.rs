@@ -97,6 +97,7 @@ impl Client {
         let (mut cut_off_since, mut disputed) = (None, None);
         loop {
             self.reconsider_time().await;
+            self.reopen_if_due();
             if self.must_check_time(disputed) {
                 self.check_time(disputed, &watches, observe).await;
                 retries = None;
@@ -104,8 +105,9 @@ impl Client {
             disputed = self.disputed_expiry();
             if retries.is_none() && disputed.is_none() {
                 self.wait_for_fetch_ahead().await;
+                self.reopen_if_due();
                 // A doubt has cut the wait short.
-                if self.doubts_time() || self.disputed_expiry().is_some() {
+                if self.doubts_time() || self.must_check_time(None) {
                     continue;
                 }
             }
@@ -296,10 +298,11 @@ impl Client {
         let Some(newest) = newest.filter(|_| self.period_reached() == newest) else {
             return;
         };
-        let sleep_until = |time| {
+        let sleep_until = |time: Timestamp| {
             self.sleep_while(move |now| {
                 let is_sure = !self.doubts_time() && self.disputed_expiry().is_none();
-                (now < time && is_sure).then_some(time)
+                let end = self.time_to_recheck().map_or(time, |it| time.min(now + it));
+                (now < end && is_sure).then_some(end)
             })
         };
         sleep_until(schedule.valid_after(newest)).await;

@@ -126,7 +126,8 @@ impl Client {
 
     /// A download of the list in use. While an expiry is disputed it is for the next, so that many servers are heard.
     pub(crate) fn present_try(&self) -> Try {
-        let disputed = self.disputed_expiry().and(self.newest_period());
+        let is_disputed = self.disputed_expiry().is_some() || self.held().doubts.seeks_later;
+        let disputed = self.newest_period().filter(|_| is_disputed);
         Try {
             wanted: (self.schedule().period_at(self.now()))
                 .max(disputed.map_or(Period(0), Period::next)),

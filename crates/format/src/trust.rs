@@ -7,9 +7,9 @@ use std::{
 };
 
 use crate::{
-    AnyDocument, Committee, Digest, Document, DocumentId, Endorsement, Epoch, Format, Handover,
-    HandoverError, Height, KeyCertificate, Member, Network, Period, PublicKey, Purpose, Revoked,
-    Seat, Signature, Statement, Timestamp, Verified, VoidPeriods, Voidings, Word,
+    AnyDocument, Body, Committee, Digest, Document, DocumentId, Endorsement, Epoch, Format,
+    Handover, HandoverError, Height, KeyCertificate, Member, Network, Period, PublicKey, Purpose,
+    Revoked, Seat, Signature, Statement, Timestamp, Verified, Voidings, Word,
     keys::verify_all_by_zip_215, revocation::Revocations,
 };
 
@@ -81,7 +81,7 @@ impl Trust {
         if self.network.is_void(period) {
             return Err(VerifyError::Void(period));
         }
-        if self.is_void(period) {
+        if self.voids(body) {
             return Err(VerifyError::Voided {
                 period,
                 by: self.newest,
@@ -154,7 +154,7 @@ impl Trust {
         Ok(())
     }
 
-    /// Whether the network file declares this period void, or documents have said that of one after the newest.
+    /// Whether the network file declares this period void, or the newest document says that of a later one.
     ///
     /// A reader's file may be older than the voiding. A document that [has lapsed](Self::has_lapsed) has no say, as it
     /// could shut out all true ones.
@@ -164,6 +164,15 @@ impl Trust {
             || period > self.newest
                 && runs.any(|it| (it.first..=it.last).contains(&period))
                 && !self.has_lapsed(&self.signatures, period)
+    }
+
+    /// Whether this document is void. Operators may undo a voiding, so one that was surely signed since then is not:
+    /// the newest's child, or one that is higher than any from before the voiding can be.
+    pub fn voids<E>(&self, body: &Body<E>) -> bool {
+        let is_later = body.parent.is_some() && body.parent == self.newest()
+            || body.height > self.height
+                && self.voidings.counted_height(body.period, body.height) == body.height;
+        self.network.is_void(body.period) || self.is_void(body.period) && !is_later
     }
 
     /// Checks that a document revokes only keys below one that the seat's identity key has certified.
@@ -240,15 +249,9 @@ impl Trust {
             return;
         };
         let committee = &extended.committees[body.handovers.len()];
-        // A list can lack a run, if liars and voters with an old file were half of its votes.
-        let mut voidings = body.voidings.clone();
-        let is_ahead = |(run, _): &(&VoidPeriods, _)| {
-            run.last > body.period && self.is_void(run.first.max(body.period.next()))
-        };
-        voidings.0.extend(self.voidings.0.iter().filter(is_ahead));
         *self = Self {
             revocations: Revocations::of(body, committee, &self.revocations),
-            voidings: Arc::new(voidings),
+            voidings: Arc::new(body.voidings.clone()),
             newest: body.period,
             digest: Some(document.0.digest()),
             height: body.height,

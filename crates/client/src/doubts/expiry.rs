@@ -6,12 +6,12 @@
 
 use std::time::Duration;
 
-use lanternway_download::Report;
+use lanternway_download::{Outcome, Report, pace::poll_interval};
 use lanternway_format::{Period, Timestamp};
 use lanternway_net::time::Instant;
 
 use super::inquiry::{RETRY_INTERVAL, sealed_times, words};
-use crate::Client;
+use crate::{Client, time::DATE_TOLERANCE};
 
 impl Client {
     /// When the list of this period expires. That is at the start of time if it is void or none, or was seen to have expired.
@@ -41,24 +41,77 @@ impl Client {
     }
 
     /// Takes such a list back into use, if the servers of a download agree with the clock.
-    pub(super) fn hear_denials_of_expiry(&self, report: &Report) {
+    pub(super) async fn hear_denials_of_expiry(&self, report: &Report) {
         let Some(period) = self.disputed_expiry() else {
             return;
         };
-        // Those that the user has named may have no keys, and there is nobody else to ask.
-        let times = match self.0.settings.only {
-            Some(_) => Vec::from_iter(words(report).iter().map(|it| it.time)),
-            None => sealed_times(report),
-        };
         let expiry = self.schedule().usable_until(period);
-        let deniers = times.iter().filter(|it| **it < expiry).count();
-        if deniers > report.times.len() / 2 && self.is_agreed(deniers) {
+        let is_denied = |said: &Report, times: Vec<Timestamp>, least: usize| {
+            let deniers = times.iter().filter(|it| **it < expiry).count();
+            deniers > said.times.len() / 2 && deniers >= least
+        };
+        // Mirrors and the user's own servers may have no keys, and where those are asked there may be nobody else.
+        let mirrors = self.held().mirrors.for_annex().concat();
+        let is_alone = self.0.settings.only.is_some()
+            || (report.times.iter()).any(|said| mirrors.iter().any(|it| said.server == it.into()));
+        let is_lifted = if is_alone {
+            is_denied(
+                report,
+                Vec::from_iter(words(report).iter().map(|it| it.time)),
+                1,
+            )
+        } else if is_denied(report, sealed_times(report), 2) {
+            true
+        } else if report.outcome == Outcome::Current {
+            // The first server had the next list, so no other was heard.
+            let poll = self.ask_the_time(&self.caches(None)).await;
+            is_denied(&poll, sealed_times(&poll), 2)
+        } else {
+            false
+        };
+        if is_lifted {
             self.0.settings.clock.forget_expiry();
+        }
+    }
+
+    /// How soon a running client must ask again, whatever its clock says of the next list.
+    pub(crate) fn time_to_recheck(&self) -> Option<Duration> {
+        let (clock, doubts) = (&self.0.settings.clock, &self.held().doubts);
+        // The time that lists have proved stands still in a sleep, and a slow clock can't stand in for it.
+        let has_slept = (doubts.asked_at).is_some_and(|it| clock.slept_since(it) > DATE_TOLERANCE);
+        if doubts.seeks_later || has_slept && clock.proven() > clock.machine_time() {
+            return Some(Duration::ZERO);
+        }
+        let poll = doubts.next_expiry_poll.filter(|_| doubts.is_expiry_open)?;
+        Some(poll.saturating_duration_since(Instant::now()))
+    }
+
+    /// If that time has come, it is as if nobody had answered yet.
+    pub(crate) fn reopen_if_due(&self) {
+        if self.time_to_recheck() == Some(Duration::ZERO) {
+            let doubts = &mut self.held().doubts;
+            doubts.is_expiry_open &= doubts.seeks_later;
+            (doubts.was_answered, doubts.asked_at) = (Some(false), None);
+        }
+    }
+
+    /// Without the authorities the time stays. Enough others can still end the newest list's use, and no later one's.
+    fn end_if_most_say_so(&self, report: &Report) {
+        let judge = self.judge();
+        let expiry = judge.newest.map(|it| judge.schedule.usable_until(it));
+        let later = sealed_times(report)
+            .into_iter()
+            .filter(|it| Some(*it) > expiry);
+        if judge.are_enough(later.count(), report.times.len()) {
+            self.0.settings.clock.note_expiry(judge.newest);
         }
     }
 
     /// Follows up a word that the newest list is expiring. Returns the time, if that was settled.
     pub(super) async fn hear_of_last_expiry(&self, report: &Report) -> Option<Timestamp> {
+        if std::mem::take(&mut self.held().doubts.seeks_later) {
+            self.end_if_most_say_so(report);
+        }
         let (clock, judge) = (&self.0.settings.clock, self.judge());
         let newest = judge.newest.filter(|it| Some(*it) > clock.expired())?;
         let is_due = (self.held().doubts.next_expiry_poll).is_none_or(|it| it <= Instant::now());
@@ -84,15 +137,17 @@ impl Client {
         if self.recent_settlement().is_some_and(|it| it.time.is_some()) {
             return None;
         }
-        // Without the authorities the time stays. Enough others can still end this list's use, and no later one's.
+        self.end_if_most_say_so(poll);
         let (expiry, times) = (judge.schedule.usable_until(newest), sealed_times(poll));
-        let later = times.iter().filter(|it| **it > expiry).count();
-        if judge.are_enough(later, poll.times.len()) {
-            clock.note_expiry(Some(newest));
-        }
-        let left = (times.get(times.len() / 2)).map(|it| expiry.since(*it));
-        let interval = left.unwrap_or_default().max(RETRY_INTERVAL).min(period);
-        self.held().doubts.next_expiry_poll = Some(Instant::now() + interval);
+        // Servers give whole seconds.
+        let left =
+            (times.get(times.len() / 2)).map(|it| expiry.since(*it) + Duration::from_secs(1));
+        let interval = left
+            .unwrap_or(RETRY_INTERVAL)
+            .max(poll_interval(&judge.schedule));
+        let doubts = &mut self.held().doubts;
+        doubts.next_expiry_poll = Some(Instant::now() + interval.min(period));
+        (doubts.is_expiry_open, doubts.seeks_later) = (true, true);
         None
     }
 }

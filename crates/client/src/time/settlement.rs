@@ -3,6 +3,8 @@
 use lanternway_format::Timestamp;
 use lanternway_net::time::Instant;
 
+use super::clock::Moment;
+
 /// Keeps liars from sending the client to either more than once a period.
 #[derive(Default)]
 pub(crate) struct Doubts {
@@ -12,6 +14,12 @@ pub(crate) struct Doubts {
     pub next_expiry_poll: Option<Instant>,
     /// Whether any source has answered since the client started. `None` until a download has ended.
     pub was_answered: Option<bool>,
+    /// Whether that poll is to be made even if no list is due, since the last settled nothing.
+    pub is_expiry_open: bool,
+    /// Whether the next download looks for a later list, which would settle it.
+    pub seeks_later: bool,
+    /// When the last download began.
+    pub asked_at: Option<Moment>,
     pub settlement: Option<Settlement>,
 }
 

@@ -261,12 +261,12 @@ async fn a_list_that_the_clients_own_calls_void_is_refused_whatever_the_network_
         .0
         .insert(VoidPeriods { first, last }, Height(1));
     sleep(HOUR).await;
-    let running = machine.builder().holding(test.sign(body)).build().unwrap();
-    let restarted = machine.start();
+    let voiding = test.sign(body);
+    let running = machine.builder().holding(voiding.clone()).build().unwrap();
+    let (restarted, informed) = (machine.start(), machine.start());
     sleep(HOUR).await;
-    // A later list that lacks the line doesn't undo it.
     machine.serve(FALLBACKS, 102);
-    assert_eq!(refresh(&running).await.0, Some(102));
+    assert_eq!(refresh(&informed).await.0, Some(102));
     sleep(8 * HOUR).await;
     machine.serve(FALLBACKS, 110);
     for client in [&running, &restarted] {
@@ -274,7 +274,79 @@ async fn a_list_that_the_clients_own_calls_void_is_refused_whatever_the_network_
         assert!(error.contains("declares period 110 void"), "{error}");
         assert!(client.import(machine.list(110).text()).await.is_err());
     }
+    // The operators have undone it, as a later list without the line shows, or one that builds on the list with it.
+    assert_eq!(refresh(&informed).await.0, Some(110));
+    let child = test.sign(test.body(Period(110), Some(&voiding), (0..9).map(entry).collect()));
+    assert!(restarted.import(child.text()).await.unwrap().is_new);
+    assert_eq!(in_use(&restarted), Some(110));
     sleep(2 * HOUR).await;
     machine.serve(FALLBACKS, 112);
     assert_eq!(refresh(&running).await.0, Some(112));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrected_clock_has_its_list_though_the_next_is_out_or_a_named_server_is_down() {
+    for is_confined in [false, true] {
+        let machine = Machine::new();
+        machine.set_clock(24);
+        assert_eq!(in_use(&machine.start()), None);
+        machine.set_clock(0);
+        sleep(HOUR * 9 / 10).await;
+        machine.serve(GUARD, 101);
+        machine.serve(FALLBACKS, 101);
+        let client = match is_confined {
+            true => machine
+                .builder()
+                .only_from([10, 99].map(|it| url(it).parse().unwrap())),
+            false => machine.builder(),
+        };
+        assert_eq!(refresh(&client.build().unwrap()).await.0, Some(100));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_the_authorities_a_running_client_asks_again_when_its_list_is_said_to_expire() {
+    let machine = Machine::new();
+    machine.serve(GUARD, 100);
+    machine.serve(FALLBACKS, 100);
+    sleep(4 * HOUR - 300 * SECOND).await;
+    let stage = machine.stage.clone();
+    let client = machine
+        .builder()
+        .clock(move || stage.now() - (4 * HOUR - 300 * SECOND));
+    let client = client.build().unwrap();
+    tokio::spawn(client.clone().follow());
+    sleep(290 * SECOND).await;
+    assert_eq!(in_use(&client), Some(100));
+    sleep(120 * SECOND).await;
+    assert_eq!(in_use(&client), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn where_witnesses_are_blocked_a_guards_late_time_sends_the_client_to_its_other_guards() {
+    let machine = Machine::with_an_old_clock().await;
+    machine.serve(GUARD, 107);
+    machine.serve(1..2, 101);
+    machine.set_clock(-6);
+    let list = (machine.stage).list(101, &[cache(0, true), cache(1, true)], 0..9);
+    let client = machine.builder().first_choice(url(1).parse().unwrap());
+    let client = client.holding(list).build().unwrap();
+    refresh(&client).await;
+    assert_eq!(client.newest_period(), Some(Period(107)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_clock_is_known_to_be_slow_asks_after_a_sleep() {
+    let machine = Machine::new();
+    machine.serve(GUARD, 100);
+    machine.serve(FALLBACKS, 100);
+    machine.set_clock(-24);
+    let client = machine.start();
+    tokio::spawn(client.clone().follow());
+    sleep(60 * SECOND).await;
+    machine.asked();
+    machine.set_clock(-18);
+    client.now();
+    sleep(2 * SECOND).await;
+    assert_eq!(machine.asked(), [0]);
 }
