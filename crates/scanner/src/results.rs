@@ -31,11 +31,12 @@ impl Results {
         self.relays.insert(relay, Record { time, rates });
     }
 
-    pub fn tidy(&mut self, is_listed: impl Fn(&PublicKey) -> bool, now: Timestamp) {
+    /// Forgets what isn't recent of the relays that `need_recent` results, and what is very old of the others.
+    pub fn tidy(&mut self, need_recent: impl Fn(&PublicKey) -> bool, now: Timestamp) {
         self.relays.retain(|relay, record| {
             // One result from a clock that was ahead would date the file so that no authority uses it.
             record.time = record.time.min(now);
-            record.is_recent(now) || !is_listed(relay) && now.since(record.time) <= MEMORY
+            record.is_recent(now) || !need_recent(relay) && now.since(record.time) <= MEMORY
         });
     }
 

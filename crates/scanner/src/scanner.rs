@@ -135,7 +135,9 @@ impl Scanner {
     /// Writes the file.
     pub fn save(&mut self) -> Result<Coverage, FileError> {
         let (results, listed) = (&mut self.results, &self.listed);
-        results.tidy(|relay| listed.contains_key(relay), self.clock.now());
+        // A pass may take longer than a result lasts, so one that only waits in line for its successor stays.
+        let is_served = |relay: &_| listed.get(relay).is_some_and(|it| it.due > Instant::now());
+        results.tidy(is_served, self.clock.now());
         let is_done = |relay| results.relays.contains_key(relay) || !listed.contains_key(relay);
         results.is_complete |= !listed.is_empty() && self.first_pass.iter().flatten().all(is_done);
         // With no list, nothing was measured, and nobody is known to have left.
@@ -200,7 +202,8 @@ impl Scanner {
 
     fn add_result(&mut self, relay: PublicKey, rate: u32) {
         let now = self.clock.now();
-        if self.results.is_complete && self.results.is_outdated(now) {
+        if self.results.is_outdated(now) {
+            (self.results).tidy(|relay| self.listed.contains_key(relay), now);
             self.results.is_complete = false;
             let listed = self.listed.keys().copied();
             self.first_pass = (!self.listed.is_empty()).then(|| listed.collect());

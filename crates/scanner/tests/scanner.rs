@@ -32,6 +32,7 @@ struct Scene {
     /// The relay of each run of the hook.
     runs: RefCell<Vec<u32>>,
     has_ipv6: Cell<bool>,
+    pace: Pace,
 }
 
 impl Scene {
@@ -42,6 +43,7 @@ impl Scene {
             lists: watch::Sender::default(),
             runs: RefCell::default(),
             has_ipv6: Cell::new(true),
+            pace: PACE,
         };
         scene.clock.run_from(Timestamp::from_secs(1_800_000_000));
         scene.list(1..=relays);
@@ -80,7 +82,7 @@ impl Scene {
     }
 
     fn open(&self) -> Result<Scanner, FileError> {
-        Scanner::open(&self.path(), PACE, self.clock.clone())
+        Scanner::open(&self.path(), self.pace, self.clock.clone())
     }
 
     fn path(&self) -> PathBuf {
@@ -260,6 +262,16 @@ async fn after_a_long_stop_no_old_result_counts_and_a_new_first_pass_begins() {
     assert!(scene.file().is_empty());
     scene.scan(2 * MINUTE, |_| Some(1000)).await;
     assert!((1..=41).all(|it| scene.weight(it) == Some(1000)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pass_of_over_three_days_completes_the_file_and_keeps_it_whole() {
+    let mut scene = Scene::new(10);
+    (scene.pace.length, scene.pace.parallel) = (12 * HOUR, 1);
+    for _ in 0..2 {
+        scene.scan(121 * HOUR, |_| Some(1000)).await;
+        assert!((1..=10).all(|it| scene.weight(it) == Some(1000)));
+    }
 }
 
 #[tokio::test(start_paused = true)]
