@@ -43,6 +43,8 @@ struct Case {
     cuts_flows: bool,
     /// How many relays join in each period, beyond the usual 20.
     more_relays: u32,
+    /// How many fewer than the usual relays a list has.
+    fewer_relays: u32,
 }
 
 struct World {
@@ -152,7 +154,7 @@ impl World {
             cache.profile.ipv4 = Some(address(number));
             cache
         };
-        let entries: Vec<Entry> = ((first..first + RELAYS)
+        let entries: Vec<Entry> = ((first..first + RELAYS - self.case.fewer_relays)
             .map(entry)
             .chain((0..CACHES).map(cache)))
         .collect();
@@ -397,4 +399,58 @@ async fn a_stream_that_loses_its_seat_finishes_its_block() {
         let waste = world.waste_of_kills(Duration::from_secs(20), 1).await;
         assert!(waste <= 1.5, "{draw}: {waste}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "long"]
+async fn wakings_that_bring_half_of_a_short_snapshot_on_streams_add_up() {
+    assert_wakings_on_streams_add_up(12).await;
+}
+
+/// A known issue: see `journal/bugs/wakings-on-streams-kept-nothing.md`.
+#[tokio::test(start_paused = true)]
+#[ignore = "long"]
+#[should_panic(expected = "the wakings don't add up")]
+async fn wakings_that_bring_two_fifths_of_it_add_up_on_a_long_path() {
+    assert_wakings_on_streams_add_up(10).await;
+}
+
+async fn assert_wakings_on_streams_add_up(waking_s: u64) {
+    let case = Case {
+        blocks_datagrams: true,
+        has_keys: true,
+        fewer_relays: RELAYS / 2,
+        ..Case::default()
+    };
+    for draw in 1..=4 {
+        let waste = World::drawn(case, draw)
+            .waste_of_kills(Duration::from_secs(waking_s), 0)
+            .await;
+        assert!(waste.is_finite(), "the wakings don't add up");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "long"]
+async fn a_snapshot_that_is_begun_just_before_the_top_goes_on_after_a_kill() {
+    let case = Case {
+        has_keys: true,
+        ..Case::default()
+    };
+    let (mut world, folder) = (World::new(case), TempDir::new().unwrap());
+    let (time, _) = world.one_download().await;
+    let client = world.client(1, &folder);
+    let top = async {
+        sleep(Duration::from_millis(500)).await;
+        world.publish(FIRST + 1);
+    };
+    assert!(
+        tokio::join!(timeout(time * 3 / 4, client.refresh()), top)
+            .0
+            .is_err()
+    );
+    drop(client);
+    sleep(Duration::from_secs(15)).await;
+    let rest = timeout(time * 3 / 4, world.client(1, &folder).refresh()).await;
+    assert_eq!(rest.unwrap().unwrap().directory.period().0, FIRST + 1);
 }

@@ -5,7 +5,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lanternway_download::{Outcome, Policy};
+use lanternway_download::{Outcome, Policy, Prefix};
 use lanternway_format::Period;
 use lanternway_format::testing::entry;
 
@@ -291,4 +291,21 @@ async fn a_long_delta_from_a_server_without_a_key_makes_way_for_blocks_if_connec
     });
     let client = stage.client().only(url(0).parse().unwrap()).holding(held);
     assert_eq!(refresh(&client.build().unwrap()).await.0, Some(100));
+}
+
+/// The first server is asked just before the top, and the others after it.
+#[test]
+fn servers_that_have_moved_on_to_the_next_list_do_not_undo_a_start() {
+    for (first, is_kept) in [(Honest, true), (Frozen(99), false)] {
+        let mut net = stopped_after(20 * SECOND, &[first, Frozen(101), Frozen(101), Frozen(101)]);
+        net.guards.impose(address(0).into());
+        let run = net.cold(0);
+        assert!(run.seen_by.len() > 1);
+        let of_first = |it: &&Prefix| it.goal.is_none_or(|it| it.period == Period(100));
+        assert_eq!(
+            net.prefix.as_ref().filter(of_first).is_some(),
+            is_kept,
+            "{first:?}"
+        );
+    }
 }

@@ -152,10 +152,16 @@ fn name_of(outline: &Outline) -> Digest {
     Digest::of(&outline.to_bytes())
 }
 
-/// A server that offers a later list in place of a resumed one may only lack that, and denies nothing.
+/// A server that offers a later list than the one asked for denies nothing of that one. It may lack a resumed list, or
+/// have been asked after the top.
 fn is_vouched(describers: &[SourceId], offers: &Offers, session: &Session) -> bool {
     let (job, roster) = (&session.job, &session.roster);
-    let is_later = |it: &&Offer| job.eventually.is_some_and(|last| it.period >= Some(last));
+    let is_wanted = |it: &Offer| {
+        it.period == Some(job.wanted) && it.describers.iter().any(|it| describers.contains(it))
+    };
+    let next = offers.0.iter().any(is_wanted).then_some(job.wanted.next());
+    let is_later =
+        |it: &&Offer| (job.eventually.or(next)).is_some_and(|last| it.period >= Some(last));
     let abstains = |it: &SourceId| {
         (offers.0.iter().filter(is_later)).any(|offer| offer.describers.contains(it))
     };

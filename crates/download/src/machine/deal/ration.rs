@@ -27,8 +27,9 @@ impl Table<'_> {
             order.iter().any(|it| !is_late(&self.hands[*it])),
         );
         let is_empty = |it: &Hand| it.is_open && it.is_idle() && !is_late(it);
+        let opening = self.opening(count as u32).unwrap_or(BlockSet::MAX);
         for index in order {
-            let (hand, unasked) = (self.hands[index], self.unasked());
+            let (hand, unasked) = (self.hands[index], self.unasked() & opening);
             let (most, held) = (self.ration(&hand, count), hand.blocks.count_ones());
             let empty = self.hands.iter().filter(|it| is_empty(it)).count() as u32;
             let more = match () {
@@ -42,6 +43,23 @@ impl Table<'_> {
             };
             self.hands[index].blocks |= first(unasked, more);
         }
+    }
+
+    /// All that so many streams are asked for at first, if their usual ranges would bring twice the first
+    /// quarter, and still not all. They share a thin link evenly, so a brief waking would finish no quarter.
+    fn opening(&self, open: u32) -> Option<BlockSet> {
+        let offer = self.offer;
+        let is_first = offer.left_bytes() == offer.bytes_of(BlockSet::MAX)
+            && self.hands.iter().all(|it| it.blocks == 0);
+        let usual = open * (RANGE_BYTES / offer.bytes_of(1) as f64) as u32;
+        let count = offer.next_quarter().count_ones().max(open);
+        let is_worth_it = 2 * count <= usual && usual < offer.missing().count_ones();
+        (self.by_streams
+            && offer.is_snapshot()
+            && is_first
+            && is_worth_it
+            && !offer.has_lines(self.session))
+        .then(|| first(offer.missing(), count))
     }
 
     /// How many blocks a hand may hold, as one of so many that are open.

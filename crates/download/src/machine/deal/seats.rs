@@ -120,6 +120,16 @@ impl Table<'_> {
             true => !is_trying && (!is_policed || session.now >= 2 * last),
             false => !is_shared && session.now >= 2 * last,
         };
-        (is_useful && is_due).then_some(next)
+        // A download that was cut short may be again. It keeps only whole quarters, and has time for about a block beyond.
+        let is_beyond = self.unasked() & offer.next_quarter() == 0;
+        let has_tried =
+            hands().any(|it| it.lane.is_on_trial || it.lane.vouches && it.measured.is_some());
+        let must_wait = offer.is_resumed
+            && self.by_streams
+            && self.is_thin
+            && is_beyond
+            && has_tried
+            && session.now < SLOW;
+        (is_useful && is_due && !must_wait).then_some(next)
     }
 }

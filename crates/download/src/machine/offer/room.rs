@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::Offer;
 use crate::machine::{
-    blocks::BlockSet,
+    blocks::{BlockSet, first},
     inflow::{Inflow, Meter, THIN_BYTES_PER_S},
     lane::Lane,
     roster::SourceId,
@@ -117,6 +117,14 @@ impl Offer {
         let is_streamed = self.blocks.is_some() && !session.links.pulls();
         self.is_alive()
             && (self.missing() & 1 == 0 || is_streamed && self.lanes.iter().any(brings_it))
+    }
+
+    /// The blocks that must still come before a download that is cut short keeps any more.
+    pub fn next_quarter(&self) -> BlockSet {
+        let total = (self.blocks.as_ref()).map_or(0, |(_, it)| it.outline.blocks.len() as u32);
+        let ends = (1..=4).map(|quarters| first(BlockSet::MAX, total * quarters / 4));
+        let mut missing = ends.map(|it| it & self.missing());
+        missing.find(|it| *it != 0).unwrap_or_default()
     }
 
     /// Whether a cache has told of a line, which would explain a thin flow.
