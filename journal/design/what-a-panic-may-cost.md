@@ -28,6 +28,6 @@ A client's panic is an `Offence::Wrong`, and not a new variant, since programs m
 
 The parsers' fuzzers can't find either bug: one is behind a well-formed request, and the other needs a silence between two replies. So `crates/server/tests/fuzzing` draws well-formed requests with extreme fields, and puts a liar who has the server's key between a real server and a real download. Virtual time makes silences free. It needs no coverage feedback, so it runs among the ordinary tests.
 
-With the two bugs put back, each was found within the eight usual seeds. With the fixes, 800 more seeds of each of the four tests found nothing. A seed is 150 strangers' visits, or 12 downloads.
+With the two bugs put back, each was found within the eight usual seeds. With the fixes, 4,800 more seeds of each test of a download found nothing. Nor did 800 of each test of a server, and a further run of each that was ended after 35 minutes on a busy machine. A seed is 150 strangers' visits, or 12 downloads.
 
 A caught panic passes an ordinary test, so those tests count panics with a hook.
