@@ -34,7 +34,7 @@ fn with_right_digests(input: &[u8]) -> Vec<u8> {
 /// The text of the list that a client uses when it starts with this file.
 fn text_in_use(network: &TestNetwork, file: &[u8]) -> Option<Vec<u8>> {
     let path = scratch_file("state/document-1", file);
-    let builder = Client::builder(network.network.clone()).in_memory().clock(|| GENESIS);
+    let builder = Client::builder(network.network.clone()).clock(|| GENESIS);
     let client = builder.state_dir(path.parent().unwrap()).build();
     let directory = client.ok().and_then(|client| client.directory().ok());
     let text = directory.map(|it| it.document().unwrap().text().to_vec());
@@ -46,7 +46,7 @@ fn text_in_use(network: &TestNetwork, file: &[u8]) -> Option<Vec<u8>> {
 /// The file in which a client keeps this document.
 fn stored(network: &TestNetwork, document: &Document) -> Vec<u8> {
     let folder = tempfile::tempdir().unwrap();
-    let client = Client::builder(network.network.clone()).in_memory().holding(document.clone());
+    let client = Client::builder(network.network.clone()).holding(document.clone());
     client.state_dir(folder.path()).build().unwrap();
     let file = fs::read(folder.path().join("document-1")).unwrap();
     assert_eq!(text_in_use(network, &file).unwrap(), document.text()[..]);
