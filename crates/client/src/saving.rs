@@ -71,8 +71,9 @@ impl Client {
         let mut held = self.held();
         held.saved_expiry = self.0.settings.clock.expired();
         let oldest = (saved.periods.iter().copied()).chain(held.lists.oldest_period());
-        let expired =
-            (oldest.min()).and_then(|oldest| held.saved_expiry.filter(|it| oldest <= *it));
+        // A client that holds no list may share the folder with one that does.
+        let oldest = oldest.min();
+        let expired = held.saved_expiry.filter(|it| oldest <= Some(*it));
         let (prefix, in_use) = (held.prefix.clone(), held.shown.current_period());
         // A list's file may be the only copy of evidence.
         let may_prune = held.splits.kept.is_empty();

@@ -46,26 +46,23 @@ impl Client {
             return;
         };
         let expiry = self.schedule().usable_until(period);
-        let is_denied = |said: &Report, times: Vec<Timestamp>, least: usize| {
-            let deniers = times.iter().filter(|it| **it < expiry).count();
-            deniers > said.times.len() / 2 && deniers >= least
+        let is_denied = |said: &Report| {
+            let deniers = sealed_times(said).iter().filter(|it| **it < expiry).count();
+            deniers > (said.times.len() / 2).max(1)
         };
         // Mirrors and the user's own servers may have no keys, and where those are asked there may be nobody else.
         let mirrors = self.held().mirrors.for_annex().concat();
         let is_alone = self.0.settings.only.is_some()
             || (report.times.iter()).any(|said| mirrors.iter().any(|it| said.server == it.into()));
         let is_lifted = if is_alone {
-            is_denied(
-                report,
-                Vec::from_iter(words(report).iter().map(|it| it.time)),
-                1,
-            )
-        } else if is_denied(report, sealed_times(report), 2) {
+            // One of two can't keep the list away. If that one is right, its word is followed up next.
+            let deniers = words(report).iter().filter(|it| it.time < expiry).count();
+            deniers >= report.times.len().div_ceil(2).max(1)
+        } else if is_denied(report) {
             true
         } else if report.outcome == Outcome::Current {
             // The first server had the next list, so no other was heard.
-            let poll = self.ask_the_time(&self.caches(None)).await;
-            is_denied(&poll, sealed_times(&poll), 2)
+            is_denied(&self.ask_the_time(&self.caches(None)).await)
         } else {
             false
         };

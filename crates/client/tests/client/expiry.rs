@@ -350,3 +350,35 @@ async fn a_client_whose_clock_is_known_to_be_slow_asks_after_a_sleep() {
     sleep(2 * SECOND).await;
     assert_eq!(machine.asked(), [0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_fast_server_of_two_does_not_keep_the_list_from_a_corrected_clock() {
+    let machine = Machine::new();
+    machine.set_clock(24);
+    assert_eq!(in_use(&machine.start()), None);
+    machine.set_clock(0);
+    machine.serve(10..11, 100);
+    let (late, content) = (machine.stage.top_of(124), holding(&[&machine.list(100)]));
+    (machine.stage).put(11, move |call| {
+        answer(call, 11, late, content.clone(), NO_QUEUE)
+    });
+    let client = machine
+        .builder()
+        .only_from([10, 11].map(|it| url(it).parse().unwrap()));
+    assert_eq!(refresh(&client.build().unwrap()).await.0, Some(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_has_no_use_for_a_map_leaves_the_note_of_its_expiry() {
+    let machine = Machine::new();
+    let test = &machine.stage.test;
+    let mut body = test.body(Period(101), None, (0..9).map(entry).collect());
+    lanternway_format::testing::prove_keys(&mut body);
+    sleep(HOUR).await;
+    machine.builder().holding(test.sign(body)).build().unwrap();
+    sleep(7 * HOUR).await;
+    assert_eq!(in_use(&machine.start()), None);
+    refresh(&machine.builder().whole_lists().build().unwrap()).await;
+    machine.set_clock(-7);
+    assert_eq!(in_use(&machine.start()), None);
+}
