@@ -21,7 +21,7 @@ const TOLD: ToldTime = ToldTime {
 };
 
 fn read_time(input: &[u8]) -> Option<ToldTime> {
-    let _any = ToldTime::unverified_in_use(input, &CLOSED.network);
+    let _any = ToldTime::unverified_in_use(input);
     ToldTime::verify(input, &CLOSED.trust(), Seat(0), &NONCE, Period(3))
 }
 
