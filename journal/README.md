@@ -176,6 +176,17 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [No two modules import each other](design/modules-without-cycles.md).
 - [One world for the protocol's tests](design/one-world-for-the-protocols-tests.md).
 
+### Decided after release 0.6
+
+- [Evidence ends a doubt, and a timer never does](design/evidence-ends-a-doubt.md).
+- [Files that hang](design/files-that-hang.md).
+- [One agent is one command](design/one-agent-is-one-command.md).
+- [What a panic may cost](design/what-a-panic-may-cost.md).
+- [What an audit may say](design/what-an-audit-may-say.md).
+- [When a list has expired, though the clock says that it hasn't](design/when-a-list-has-expired.md).
+- [Who is asked first after a waking that brought no list](design/who-is-asked-first-after-a-waking.md).
+- [What stands when measurements fail](design/whose-fault-a-measurement-is.md).
+
 ## Speed
 
 ### Agreeing on a list
@@ -1155,3 +1166,121 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [A test took the second list for the first](bugs/a-test-took-the-second-list-for-the-first.md).
 - [Release 0.6, checked from outside](bugs/release-0.6-checked-from-outside.md).
 - [A test expected every relay to regain its flag](bugs/a-test-expected-every-relay-to-regain-its-flag.md).
+
+### Found in and after release 0.6
+
+- [A cap in bits was read as bytes](bugs/a-cap-in-bits-was-read-as-bytes.md).
+- [A cap missed the segments that TCP sent again](bugs/a-cap-missed-resent-segments.md).
+- [A capped cache could exit as it reopened](bugs/a-capped-cache-could-exit-as-it-reopened.md).
+- [A changed default silenced a large host](bugs/a-changed-default-silenced-a-large-host.md).
+- [A client ignored the voidings in its own list](bugs/a-client-ignored-the-voidings-in-its-list.md).
+- [A client of maps made each fetch in its folder a cold start](bugs/a-client-of-maps-made-each-fetch-a-cold-start.md).
+- [A clock that was set back revived an expired list](bugs/a-clock-that-was-set-back-revived-a-list.md).
+- [A contact became a formula](bugs/a-contact-became-a-formula.md).
+- [A copied archive dropped the second list of a split](bugs/a-copied-archive-dropped-a-split.md).
+- [A copied section took a listed relay's address](bugs/a-copied-section-took-a-listed-relays-address.md).
+- [An agent that was cut off undid a farewell](bugs/a-cut-off-agent-undid-a-farewell.md).
+- [A dead IPv4 route hid the translator](bugs/a-dead-ipv4-route-hid-the-translator.md).
+- [A doubled voiding stopped a hand-over](bugs/a-doubled-voiding-stopped-a-hand-over.md).
+- [A failed replacement took the sealing key away](bugs/a-failed-replacement-took-the-sealing-key.md).
+- [A first start through a router blamed the network file](bugs/a-first-start-through-a-router-blamed-the-network-file.md).
+- [A flood of uploads shortened the week of votes](bugs/a-flood-shortened-the-week-of-votes.md).
+- [One folder inside `evidence` ended its pruning](bugs/a-folder-ended-the-pruning-of-evidence.md).
+- [A forged wait kept an agent away for 24 periods](bugs/a-forged-wait-kept-an-agent-away.md).
+- [A forked child hung at its first name](bugs/a-forked-child-hung-at-a-name.md).
+- [A former relay's family was empty](bugs/a-former-relays-family-was-empty.md).
+- [A port in `X-Forwarded-For` hid the client](bugs/a-forwarded-port-hid-the-client.md).
+- [A full disk and a reboot counted as a lost disk](bugs/a-full-disk-and-a-reboot-counted-as-a-lost-disk.md).
+- [A full disk ended `follow`](bugs/a-full-disk-ended-follow.md).
+- [A good leader was left on thin links](bugs/a-good-leader-was-left-on-thin-links.md).
+- [A health check hung a cache whose disk hung](bugs/a-health-check-hung-a-cache.md).
+- [A host's check passed relays that couldn't start](bugs/a-hosts-check-passed-relays-that-could-not-start.md).
+- [One datagram with a huge period stopped a server](bugs/a-huge-period-stopped-a-server.md).
+- [A hung data folder lost the count of traffic](bugs/a-hung-disk-lost-the-count-of-traffic.md).
+- [A hung file of ids stopped revocations](bugs/a-hung-file-of-ids-stopped-revocations.md).
+- [A random value that was already known counted as drawn](bugs/a-known-random-value-counted-as-drawn.md).
+- [A mirror that always lagged never moved the base](bugs/a-lagging-mirror-never-moved-the-base.md).
+- [A large list or annex shut out clients of one source](bugs/a-large-list-shut-out-clients-of-one-source.md).
+- [A late 404 crashed the client](bugs/a-late-404-crashed-the-client.md).
+- [A list that came 30 s late became a lost disk](bugs/a-late-list-became-a-lost-disk.md).
+- [A lock that didn't work went unnoticed](bugs/a-lock-that-did-not-work-went-unnoticed.md).
+- [A long pass never completed](bugs/a-long-pass-never-completed.md).
+- [A mirror set a cookie through a partial download](bugs/a-mirror-set-a-cookie.md).
+- [A mounted file's first byte could reach the disk first](bugs/a-mounted-files-first-byte-could-be-stored-first.md).
+- [A named server was not asked again, and without a key sent all in one reply](bugs/a-named-server-was-not-asked-again.md).
+- [A new archive gave a short table of totals](bugs/a-new-archive-gave-a-short-table.md).
+- [A passphrase lost its letters](bugs/a-passphrase-lost-its-letters.md).
+- [A reboot was called safe beside a lock that couldn't be written](bugs/a-reboot-was-called-safe-beside-an-unwritable-lock.md).
+- [A relay left its family at a renewal](bugs/a-relay-left-its-family-at-a-renewal.md).
+- [A renewal undid a farewell](bugs/a-renewal-undid-a-farewell.md).
+- [A restart on a wrong clock passed for the reboot](bugs/a-restart-on-a-wrong-clock-passed-for-the-reboot.md).
+- [A restart with a corrected clock lost the list in use](bugs/a-restart-with-a-corrected-clock-lost-the-list.md).
+- [A restarted archive gave a short table](bugs/a-restarted-archive-gave-a-short-table.md).
+- [A cache that had just restarted was called wrong](bugs/a-restarted-cache-was-called-wrong.md).
+- [A retired agent would be restarted for ever](bugs/a-retired-agent-was-restarted-for-ever.md).
+- [A revocation could succeed and revoke nothing](bugs/a-revocation-could-revoke-nothing.md).
+- [A revoked key convicted its honest owner](bugs/a-revoked-key-convicted-its-owner.md).
+- [A saved audit of the log dropped its finding](bugs/a-saved-log-audit-dropped-its-finding.md).
+- [A scanner blamed relays for its own line](bugs/a-scanner-blamed-relays-for-its-own-line.md).
+- [A scanner measured by an expired list](bugs/a-scanner-measured-by-an-expired-list.md).
+- [A search missed letters outside ASCII in the other case](bugs/a-search-missed-letters-outside-ascii.md).
+- [SIGTERM went to a thread that waited for the disk](bugs/a-signal-went-to-a-thread-that-waited-for-the-disk.md).
+- [A silent proxy was not named](bugs/a-silent-proxy-was-not-named.md).
+- [A slow clock used an expired list beside honest servers](bugs/a-slow-clock-used-an-expired-list.md).
+- [A slow source starved every waking](bugs/a-slow-source-starved-every-waking.md).
+- [A snapshot ignored holders that returned](bugs/a-snapshot-ignored-holders-that-returned.md).
+- [A source that was down kept an archive's searches open](bugs/a-source-that-was-down-kept-searches-open.md).
+- [A split's evidence was lost at a mirror, and at `import`](bugs/a-splits-evidence-was-lost-at-mirrors.md).
+- [A download that began just before the top kept nothing](bugs/a-start-before-the-top-kept-nothing.md).
+- [One stranger got a declared family into the reject file](bugs/a-stranger-got-a-family-rejected.md).
+- [A twin came and went while the archive was off](bugs/a-twin-came-and-went-while-the-archive-was-off.md).
+- [A voided chain lived on](bugs/a-voided-chain-lived-on.md).
+- [A voiding ended agents with offline keys](bugs/a-voiding-ended-agents-with-offline-keys.md).
+- [A voiding that was rolled out or undone misordered commands](bugs/a-voiding-misordered-commands.md).
+- [A wrong clock ended an agent](bugs/a-wrong-clock-ended-an-agent.md).
+- [An accent in a passphrase had two spellings](bugs/an-accent-had-two-spellings.md).
+- [An added relay founded another family](bugs/an-added-relay-founded-another-family.md).
+- [An archive never asked the fallbacks that the list names](bugs/an-archive-never-asked-listed-fallbacks.md).
+- [An archive that had lost its oldest votes passed](bugs/an-archive-without-its-oldest-votes-passed.md).
+- [An ended network's last lists had no parity](bugs/an-ended-networks-last-lists-had-no-parity.md).
+- [A merge order that was drafted on an old document was dropped in silence](bugs/an-order-on-an-old-document-was-dropped.md).
+- [An outage gave places to newcomers](bugs/an-outage-gave-places-to-newcomers.md).
+- [An unanswered question stopped receipts](bugs/an-unanswered-question-stopped-receipts.md).
+- [An undone voiding blocked audits for good](bugs/an-undone-voiding-blocked-audits.md).
+- [Past a future revision, an upload without a receipt displaced a later one](bugs/an-upload-past-a-future-revision-displaced-a-later-one.md).
+- [`audit proof` passed when it had caught a liar](bugs/audit-proof-passed-a-caught-liar.md).
+- [Avoiding a guard by its true id returned that guard](bugs/avoiding-a-true-id-returned-that-guard.md).
+- [A file of ids with bare carriage returns read as empty](bugs/bare-returns-emptied-a-file-of-ids.md).
+- [Counters had no order](bugs/counters-had-no-order.md).
+- [Errands could fail for good](bugs/errands-could-fail-for-good.md).
+- [An operator couldn't learn why a relay wasn't listed](bugs/explain-hid-a-receipt.md).
+- [Two seconds of failed reads hid whole shelves](bugs/failed-reads-hid-whole-shelves.md).
+- [Forged conflicts let an old upload win](bugs/forged-conflicts-let-an-old-upload-win.md).
+- [Forged refusals passed for a retirement](bugs/forged-refusals-passed-for-a-retirement.md).
+- [Gaps in the rules on expiry](bugs/gaps-in-the-rules-on-expiry.md).
+- [Votes without their uploads were kept, and passed the audit](bugs/gutted-votes-were-kept-and-passed.md).
+- [`import` passed over the list in use](bugs/import-passed-over-the-list-in-use.md).
+- [IPinfo's older files gave no country](bugs/ipinfos-older-files-gave-no-country.md).
+- [JavaScript dropped wishes and options that were getters](bugs/javascript-dropped-wishes-in-getters.md).
+- [The libraries drew new guards at each start by default](bugs/libraries-drew-new-guards-by-default.md).
+- [Names of uploads filled a thin link for the whole round](bugs/names-filled-a-thin-link-for-the-whole-round.md).
+- [Nine moves in turn lost the week's votes](bugs/nine-moves-lost-the-weeks-votes.md).
+- [No annex came from a mirror at a server's root](bugs/no-annex-from-a-mirror-at-a-root.md).
+- [One bad file of ids froze every setting](bugs/one-bad-file-of-ids-froze-all-settings.md).
+- [One result revived an old bandwidth file](bugs/one-result-revived-an-old-file.md).
+- [One slow peer lengthened every view](bugs/one-slow-peer-lengthened-every-view.md).
+- [Overheard certificates were undercounted](bugs/overheard-certificates-were-undercounted.md).
+- [Queries filled the disk of a cache's proxy](bugs/queries-filled-the-disk-of-a-proxy.md).
+- [`show` mixed up the relays of two maps](bugs/show-mixed-up-the-relays-of-two-maps.md).
+- [Small faults of the archive's page, and of `show`](bugs/small-faults-of-the-archives-page-and-show.md).
+- [The check passed a port that was taken for UDP](bugs/the-check-passed-a-port-that-was-taken-for-udp.md).
+- [The next tenant's sanction reached back to a relay that had left](bugs/the-next-tenants-sanction-reached-back.md).
+- [The packaged units and scripts had several faults](bugs/the-packaged-units-had-several-faults.md).
+- [The table of relays took the wrong list](bugs/the-table-of-relays-took-the-wrong-list.md).
+- [Three revoked keys made up five confirmations](bugs/three-revoked-keys-made-up-five-confirmations.md).
+- [Three small faults of apps](bugs/three-small-faults-of-apps.md).
+- [TLS ignored the proven time](bugs/tls-ignored-the-proven-time.md).
+- [A search found no range, and a page lost its selection](bugs/two-pages-lost-what-was-typed-or-selected.md).
+- [Two stopped authorities cut measured weights](bugs/two-stopped-authorities-cut-measured-weights.md).
+- [Void lists in an archive accused the honest](bugs/void-lists-accused-the-honest.md).
+- [Wakings on streams kept nothing](bugs/wakings-on-streams-kept-nothing.md).

@@ -41,21 +41,9 @@ impl Lease {
     /// Takes the folder under a random `name`, or refuses with `if_taken`. It is first written by [`Self::confirm`].
     pub fn take(dir: &Path, name: u128, if_taken: &str) -> Result<Self, FileError> {
         let folder = lock_folder(dir, if_taken)?;
-        let device = (folder.metadata().map_err(|it| FileError::new(dir, it))?).dev();
-        let mounts = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
-        if let Some(option) = unshared_option(&String::from_utf8_lossy(&mounts), device) {
-            let cause = format!(
-                "it is mounted with `{option}`, so no lock can keep other hosts out; mount it without that, or use a local disk"
-            );
-            return Err(FileError::new(dir, cause));
-        }
+        Self::check(dir)?;
         let path = dir.join(LOCK_FILE);
-        let refusal = |error| {
-            let cause = format!(
-                "{error}; this user must be able to write the folder and this file, whose lock keeps other hosts out"
-            );
-            FileError::new(&path, cause)
-        };
+        let refusal = |error| unwritable(&path, &error);
         let (file, predecessor) = match open_or_make(&path) {
             Ok(file) => {
                 wait_for(&|| file.try_lock(), (dir, &path), if_taken)?;
@@ -76,6 +64,24 @@ impl Lease {
             predecessor,
             is_lost: false,
         })
+    }
+
+    /// Refuses a folder that no holder could take as it is, and changes nothing. What is missing would be made.
+    pub fn check(dir: &Path) -> Result<(), FileError> {
+        let mounts = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+        if let Ok(folder) = dir.metadata()
+            && let Some(option) = unshared_option(&String::from_utf8_lossy(&mounts), folder.dev())
+        {
+            let cause = format!(
+                "it is mounted with `{option}`, so no lock can keep other hosts out; mount it without that, or use a local disk"
+            );
+            return Err(FileError::new(dir, cause));
+        }
+        let path = dir.join(LOCK_FILE);
+        match open(&path, true) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(unwritable(&path, &error)),
+            _ => Ok(()),
+        }
     }
 
     /// Succeeds if the folder has been nobody else's since it was taken. It may succeed again later, unless it
@@ -120,6 +126,13 @@ impl Lease {
         self.file = Some(file);
         Ok(name == self.name)
     }
+}
+
+fn unwritable(path: &Path, error: &io::Error) -> FileError {
+    let cause = format!(
+        "{error}; this user must be able to write the folder and this file, whose lock keeps other hosts out"
+    );
+    FileError::new(path, cause)
 }
 
 /// An empty file has zero.

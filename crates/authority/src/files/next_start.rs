@@ -53,6 +53,7 @@ fn check_files(
     if !running.has_data_in(&next.data_dir) {
         return refuse("`data_dir` now names another folder than its records are in, so a start would fail, or count as a lost disk".into());
     }
+    crate::check::check_leases(next)?;
     next.check_apart().or_else(|cause| refuse(cause.into()))?;
     if let Some(folder) = next.runtime_dir.as_ref()
         && next.runtime_dir != running.runtime_dir
@@ -176,6 +177,16 @@ mod tests {
         assert_eq!(cause(&|it| it.data_dir = link.clone()), "");
         assert!(cause(&|it| it.runtime_dir = Some(link.clone())).contains("of its own"));
         assert!(cause(&|it| it.data_dir = other.path().into()).contains("lost disk"));
+    }
+
+    #[test]
+    fn a_lock_that_cannot_be_written_is_named() {
+        let (keys, any) = (tempfile::tempdir().unwrap(), "127.0.0.1:0".parse().unwrap());
+        let running = Config::new("n".into(), keys.path().into(), "d".into(), any, any);
+        let cause = || cause_from(&network(), running.clone(), &|_| {});
+        assert_eq!(cause(), "");
+        std::fs::create_dir(keys.path().join(".in-use")).unwrap();
+        assert!(cause().contains("must be able to write"));
     }
 
     #[test]
