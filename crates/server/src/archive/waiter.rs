@@ -44,10 +44,14 @@ impl Waiter {
     ) -> Option<T> {
         let (sender, result) = mpsc::channel();
         self.start(work, move |outcome| drop(sender.send(outcome)));
-        let left = patience.saturating_sub(self.behind().unwrap_or_default());
-        match result.recv_timeout(left) {
-            Err(RecvTimeoutError::Disconnected) => panic!("the work on the disk has panicked"),
-            outcome => outcome.ok(),
+        loop {
+            let left = patience.saturating_sub(self.behind().unwrap_or_default());
+            match result.recv_timeout(left) {
+                Err(RecvTimeoutError::Disconnected) => panic!("the work on the disk has panicked"),
+                // The oldest job may have ended meanwhile, and the disk is then less far behind.
+                Err(RecvTimeoutError::Timeout) if !left.is_zero() => {}
+                outcome => return outcome.ok(),
+            }
         }
     }
 
@@ -124,6 +128,16 @@ async fn work_behind_a_long_queue_that_moves_is_not_given_up() {
         waiter.run(Duration::ZERO, || std::thread::sleep(STALL / 50));
     }
     assert_eq!(waiter.run_apart(|| 1).await, Some(1));
+}
+
+#[test]
+fn work_is_given_up_only_when_the_disk_is_that_far_behind() {
+    let (waiter, step) = (Waiter::spawn("slow").unwrap(), Duration::from_millis(100));
+    let (release, stall) = mpsc::channel::<()>();
+    waiter.run(step, move || std::thread::sleep(2 * step));
+    assert_eq!(waiter.run(4 * step, move || stall.recv()), None);
+    assert!(waiter.behind() >= Some(4 * step));
+    drop(release);
 }
 
 pub(super) type Job = Box<dyn FnOnce() + Send>;
