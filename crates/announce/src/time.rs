@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use lanternway_format::admission::MAX_DATE_ERROR;
-use lanternway_format::{AuthoritiesTime, Digest, Member, Times, ToldTime, Trust, Word};
+use lanternway_format::{AuthoritiesTime, Digest, Member, Times, Timestamp, ToldTime, Trust, Word};
 use lanternway_net::http::StatusCode;
 use lanternway_net::{Transport, system_time};
 use tokio::time::{Instant, sleep_until};
@@ -18,6 +18,8 @@ use crate::{NoReceipt, PATIENCE, UploadError, testimony};
 /// The time, and what the asking showed of the way to the authorities.
 pub(crate) struct Heard {
     pub time: AuthoritiesTime,
+    /// The same as of the question, however late the answers were given.
+    pub when_asked: Timestamp,
     /// Those that sent nothing, though they were awaited. An upload would wait for each of them in turn.
     pub unreached: BTreeSet<Word>,
 }
@@ -51,7 +53,7 @@ pub(crate) async fn ask_noting(
     let mut asking = FuturesUnordered::from_iter(members.iter().map(|it| ask(*it, None)));
     let (mut times, mut failures) = (Times::new(committee), BTreeMap::new());
     let (mut reached, mut unused_origins) = (BTreeSet::new(), Vec::new());
-    let mut is_passing = false;
+    let (mut is_passing, mut when_asked) = (false, Times::new(committee));
     let time = loop {
         if let Some(time) = times.agreed(AuthoritiesTime::margin(schedule) + asked.elapsed()) {
             break time;
@@ -80,7 +82,11 @@ pub(crate) async fn ask_noting(
         }
         let failure = answer.map(|bytes| {
             let told = ToldTime::verify(&bytes, trust, seat, &nonce, live_in);
-            told.inspect(|it| times.add(seat, *it));
+            if let Some(told) = told {
+                let time = told.time - asked.elapsed();
+                times.add(seat, told);
+                when_asked.add(seat, ToldTime { time, ..told });
+            }
             let in_use = ToldTime::unverified_in_use(&bytes).unwrap_or_default();
             match told {
                 Some(_) => UploadError::Untimed { in_use },
@@ -97,7 +103,12 @@ pub(crate) async fn ask_noting(
     };
     let unreached = (members.iter()).filter(|it| is_passing && !reached.contains(&it.0));
     let unreached = unreached.map(|(_, it)| it.name.clone()).collect();
-    Ok(Heard { time, unreached })
+    let when_asked = when_asked.median().unwrap_or(time).time;
+    Ok(Heard {
+        time,
+        when_asked,
+        unreached,
+    })
 }
 
 async fn fetch(

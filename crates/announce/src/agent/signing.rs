@@ -161,10 +161,10 @@ impl Agent {
 
     /// Asks once more if the answers lead to a committee that is new to us.
     pub(super) async fn ask_time(&mut self) -> Result<AuthoritiesTime, NoReceipt> {
-        // An answer is behind no honest clock as of the question.
-        let age = self.memory().started.elapsed();
+        let mut age = self.memory().started.elapsed();
         let heard = match self.ask_committee().await {
             Err(error) if succession::learn(&*self.transport, &mut self.trust, &error).await => {
+                age = self.memory().started.elapsed();
                 self.ask_committee().await
             }
             outcome => outcome,
@@ -180,6 +180,8 @@ impl Agent {
         let is_prompt = whole_seconds(age) <= self.margin_s();
         let outset = (is_prompt, if is_prompt { told } else { filed });
         let since = told.saturating_sub(self.order.outset.get_or_insert(outset).1);
+        // A link may return in the middle of a question, and the start must not pass the commands since.
+        let age = age + heard.time.time.since(heard.when_asked);
         self.order.start = Some(AuthoritiesTime {
             time: heard.time.time - age,
             revision: (heard.time.revision - since * step_s).saturating_sub(whole_seconds(age)),

@@ -222,7 +222,7 @@ async fn clocks_that_are_far_apart_beside_silent_ones_give_their_median() {
 async fn one_authority_is_enough_and_gets_the_upload_first() {
     let mut world = World::new();
     world.reached = &[5];
-    assert_eq!(world.outcome().await, Ok(2));
+    assert_eq!(world.outcome().await, Ok(0));
     assert_eq!(world.uploads.lock().unwrap()[0].1, world.start.0 + PATIENCE);
 }
 
@@ -506,7 +506,10 @@ async fn no_change_or_renewal_of_a_running_agent_outranks_a_later_farewell() {
 /// Whether an agent stands down for a listed farewell of these seconds, if it first reaches the authorities two minutes
 /// after its start. They have so many voidings that its file lacks.
 async fn yields_to<const FAREWELL_S: u32>(voidings: usize) -> bool {
-    let mut world = World::new();
+    yields_in::<FAREWELL_S>(World::new(), voidings).await
+}
+
+async fn yields_in<const FAREWELL_S: u32>(mut world: World, voidings: usize) -> bool {
     world.lead_s = revision::lead_of(voidings).as_secs() as u32;
     world.script = |_, seconds| match seconds <= FAREWELL_S.into() {
         true => Answer::Conflict(FAREWELL_S),
@@ -535,6 +538,16 @@ async fn an_agent_that_was_cut_off_from_its_start_yields_to_a_farewell_since() {
     assert!(yields_to::<9_000_000>(0).await);
     // Its file is out of date, and the farewell is from its very start.
     assert!(!yields_to::<{ 366 * 86_400 }>(1).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_question_that_is_answered_late_does_not_date_the_start_later() {
+    let through_one = || World {
+        reached: &[0],
+        ..World::new()
+    };
+    assert!(yields_in::<5>(through_one(), 0).await);
+    assert!(!yields_in::<0>(through_one(), 0).await);
 }
 
 #[tokio::test(start_paused = true)]
