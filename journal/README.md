@@ -1284,3 +1284,6 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [Two stopped authorities cut measured weights](bugs/two-stopped-authorities-cut-measured-weights.md).
 - [Void lists in an archive accused the honest](bugs/void-lists-accused-the-honest.md).
 - [Wakings on streams kept nothing](bugs/wakings-on-streams-kept-nothing.md).
+- [A late answer dated an agent's start later](bugs/a-late-answer-dated-the-start-later.md).
+- [A read was given up before its disk had stalled](bugs/a-read-was-given-up-before-its-disk-had-stalled.md).
+- [A missing file of ids freed a dropped relay](bugs/a-missing-file-freed-a-dropped-relay.md).

@@ -10,4 +10,4 @@ A model that tested release 0.6 found this.
 
 **Test.** `an_order_that_is_drafted_on_an_old_document_passes_all_that_can_have_been_carried_out`, `six_approvals_order_a_merge_version_once` and `an_order_that_is_not_carried_raises_an_alert`.
 
-**Cost.** The date now rests on the drafter's clock. A model that tested this fix found that a fast one delayed the order by up to an hour in silence, so `install` refuses an order that begins over a period later than one drafted at that moment (`an_order_from_a_clock_that_is_ahead_is_not_installed`).
+**Cost.** The date now rests on the drafter's clock. A model that tested this fix found that a fast one delayed the order by up to an hour in silence, so `install` refuses an order that begins later than one drafted a skew from that moment (`an_order_from_a_clock_that_is_ahead_is_not_installed`).

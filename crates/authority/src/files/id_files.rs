@@ -1,6 +1,9 @@
 //! Files of relays' ids, which operators pass round and adopt beside their own `reject` and `bad_exits`.
 //!
 //! They come from others, and often by a shared mount. So each is read by itself, and a bad one costs only its own ids.
+//!
+//! The list forgets a sanction by id when it drops the relay. So each file's last good ids have a copy in the data
+//! folder, which a start goes by until it can read the file.
 
 use std::{
     collections::BTreeMap,
@@ -8,16 +11,17 @@ use std::{
 };
 
 use lanternway_files::config::{self, FileError};
+use lanternway_format::Digest;
 use lanternway_judge::{Pattern, Patterns};
 
-use super::errand::Reader;
+use super::errand::{Errand, Reader};
 
 /// Room for the ids of a whole large list, each with a comment.
 const MAX_BYTES: u64 = 8 << 20;
 
-/// The files of one setting.
+/// The files of one setting, and the folder for their copies.
 #[derive(Default)]
-pub struct IdFiles(BTreeMap<PathBuf, IdFile>);
+pub struct IdFiles(BTreeMap<PathBuf, IdFile>, Option<PathBuf>);
 
 #[derive(Default)]
 struct IdFile {
@@ -26,6 +30,9 @@ struct IdFile {
     ids: Vec<Pattern>,
     has_been_good: bool,
     fault: Option<String>,
+    copier: Errand<(), bool>,
+    copy_reader: Reader<Content>,
+    needs_copy: bool,
 }
 
 struct Content {
@@ -34,10 +41,18 @@ struct Content {
 }
 
 impl IdFiles {
+    pub fn copied_in(data_dir: &Path) -> Self {
+        Self(BTreeMap::new(), Some(data_dir.into()))
+    }
+
     /// Reads those that have changed, and returns whether the ids may have.
     pub fn poll(&mut self, paths: &[PathBuf]) -> bool {
         let dropped = self.0.extract_if(.., |it, _| !paths.contains(it)).count();
-        let poll = |path: &&PathBuf| self.0.entry(path.into()).or_default().poll(path);
+        let poll = |path: &&PathBuf| {
+            let file = self.0.entry(path.into()).or_default();
+            let name = format!("ids-{}", Digest::of(path.as_os_str().as_encoded_bytes()));
+            file.poll(path) | (self.1.as_ref()).is_some_and(|it| file.poll_copy(it.join(name)))
+        };
         paths.iter().filter(poll).count() + dropped > 0
     }
 
@@ -74,13 +89,32 @@ impl IdFile {
             Some(Ok(content)) => {
                 self.fault = content.first_bad_line;
                 let is_taken = self.fault.is_none() || !self.has_been_good;
+                // What the copy had is added to a mistyped file's good lines anew.
+                self.copy_reader = Reader::default();
                 self.has_been_good |= self.fault.is_none();
+                self.needs_copy |= self.fault.is_none();
                 if is_taken {
                     self.ids = content.ids;
                 }
                 is_taken
             }
         }
+    }
+
+    /// Takes the copy's ids if the file has never been good, and otherwise brings the copy up to date.
+    fn poll_copy(&mut self, copy: PathBuf) -> bool {
+        if !self.has_been_good {
+            let kept = self.copy_reader.read(&copy, read).and_then(Result::ok);
+            return kept.map(|it| self.ids.extend(it.ids)).is_some();
+        }
+        if self.needs_copy {
+            // A write that has hung is of earlier ids.
+            let is_new = !self.copier.is_running();
+            let text = String::from_iter(self.ids.iter().map(|it| format!("{it}\n")));
+            let write = move |_: &mut ()| config::write_atomically(&copy, text.as_bytes()).is_ok();
+            self.needs_copy = !(self.copier.run(write) == Some(true) && is_new);
+        }
+        false
     }
 }
 
@@ -125,6 +159,23 @@ mod tests {
         files.poll(paths);
         files.add_to(&mut patterns);
         (1..9).filter(|it| patterns.have_id(id(*it))).collect()
+    }
+
+    #[test]
+    fn a_start_goes_by_the_last_good_ids_of_a_file_that_is_gone_or_mistyped() {
+        let folder = tempfile::tempdir().unwrap();
+        let paths = [folder.path().join("shared")];
+        let after_a_start = || named(&mut IdFiles::copied_in(folder.path()), &paths);
+        fs::write(&paths[0], format!("{}\n", id(1))).unwrap();
+        assert_eq!(after_a_start(), [1]);
+        fs::remove_file(&paths[0]).unwrap();
+        assert_eq!(after_a_start(), [1]);
+        fs::write(&paths[0], format!("{}\nmistyped\n", id(2))).unwrap();
+        assert_eq!(after_a_start(), [1, 2]);
+        fs::write(&paths[0], format!("{}\n", id(3))).unwrap();
+        assert_eq!(after_a_start(), [3]);
+        fs::remove_file(&paths[0]).unwrap();
+        assert_eq!(after_a_start(), [3]);
     }
 
     #[test]
