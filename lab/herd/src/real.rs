@@ -52,11 +52,10 @@ async fn follow(
     if let Some(held) = &assignment.held {
         builder = builder.holding(held.document.clone());
     }
-    if let Some(first) = &assignment.first {
-        builder = builder.first_choice(first.clone());
-    }
     if visit.uses_mirror {
         builder = builder.only_from([Source::Mirror(mirror::url())]);
+    } else if let Some(first) = &assignment.first {
+        builder = builder.first_choice(first.clone());
     }
     let client = builder.build().expect("the state folder is its own");
 
