@@ -216,11 +216,13 @@ fn check_lifetime(trust: &Trust, order: &MergeOrder) -> anyhow::Result<()> {
 /// One from a drafter's clock that is ahead would wait in silence, and outrank those that are drafted after it.
 fn check_is_due(trust: &Trust, document: &LeanDocument, order: &MergeOrder) -> anyhow::Result<()> {
     // Two right clocks can be on either side of a cut.
-    let latest = draft(trust, document, order.version).from.next();
+    let schedule = trust.network().schedule();
+    let round = schedule.round_at(system_time() + schedule.skew());
+    let latest = document.period().max(round).next();
     ensure!(
         order.from <= latest,
         "the order begins only at {}; check the clocks of this machine and of the one that drafted it, and draft it again or install it then",
-        trust.network().schedule().valid_after(order.from)
+        schedule.valid_after(order.from)
     );
     Ok(())
 }

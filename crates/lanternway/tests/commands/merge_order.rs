@@ -32,14 +32,17 @@ fn write_move(dir: &Path, before: u32, next: u32) {
 }
 
 /// Drafts an order, and moves its first and last periods.
-fn draft(dir: &Path, file: &str, later: u64, longer: u64) {
+fn draft(dir: &Path, file: &str, later: i64, longer: u64) {
     succeed(
         dir,
         &format!("merge-order draft {CURRENT} --merge 6 --out {file}"),
     );
     let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
     let mut order = merge_order::read(&dir.join(file), &network).unwrap();
-    (order.from.0, order.until.0) = (order.from.0 + later, order.until.0 + longer);
+    (order.from.0, order.until.0) = (
+        order.from.0.strict_add_signed(later),
+        order.until.0 + longer,
+    );
     merge_order::write(&dir.join(file), &network, &order).unwrap();
 }
 
@@ -63,7 +66,7 @@ fn approved(dir: &Path, file: &str) -> String {
 fn an_earlier_order_does_not_replace_a_later_one() {
     let folder = founded();
     let dir = folder.path();
-    let [earlier, later] = [("earlier", 0), ("later", 1)].map(|(file, periods)| {
+    let [earlier, later] = [("earlier", -2), ("later", 0)].map(|(file, periods)| {
         draft(dir, file, periods, 0);
         approved(dir, file)
     });
@@ -92,7 +95,7 @@ fn an_order_that_is_drafted_on_an_old_document_passes_all_that_can_have_been_car
 fn an_order_from_a_clock_that_is_ahead_is_not_installed() {
     let folder = founded();
     let dir = folder.path();
-    draft(dir, "early", 3, 0);
+    draft(dir, "early", 2, 0);
     fail(dir, &approved(dir, "early"), 1, "check the clocks");
 }
 
@@ -137,8 +140,8 @@ fn a_leavers_approval_counts_for_nothing_and_spoils_no_other() {
 fn a_later_order_with_a_leavers_approval_is_not_replaced_either() {
     let folder = founded();
     let dir = folder.path();
-    draft(dir, "earlier", 0, 0);
-    draft(dir, "later", 1, 0);
+    draft(dir, "earlier", -2, 0);
+    draft(dir, "later", 0, 0);
     succeed(dir, &approved(dir, "later"));
     add_a_leavers_approval(dir, &merge_order::installed_path(&dir.join("a/keys")), 8);
     fail(dir, &approved(dir, "earlier"), 1, "holds a later order");
