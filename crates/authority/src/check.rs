@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use lanternway_files::{Lease, config::FileError, keyring::Keyring};
+use lanternway_files::{config::FileError, keyring::Keyring};
 use lanternway_format::{Network, Period, Signer};
 use lanternway_judge::BandwidthFile;
 use lanternway_net::Clock;
@@ -21,7 +21,7 @@ pub fn check(config_file: &Path) -> Result<(Config, Vec<String>), FileError> {
         .try_for_each(|it| id_files::check(it))?;
     let keyring = Keyring::new(&config.keys);
     let identity = own_signer(&keyring, &config)?.identity;
-    check_leases(&config)?;
+    config.check_leases()?;
     Store::check_pledges(&config.keys)?;
     Store::check_data(&config, network.id(), identity)?;
     store::check_runtime_dir(&store::runtime_dir(&config, &identity))?;
@@ -66,11 +66,6 @@ pub(crate) fn read(config_file: &Path) -> Result<(Config, Network), FileError> {
     voids::check(&config.keys, &network, &config.network)?;
     voids::check_is_whole(&config, &network)?;
     Ok((config, network))
-}
-
-/// Refuses folders whose locks a start could not take, even once their holder has stopped.
-pub(crate) fn check_leases(config: &Config) -> Result<(), FileError> {
-    Lease::check(&config.keys).and_then(|()| Lease::check(&config.data_dir))
 }
 
 /// The newest signing key. A successor's may lie in the folder too, and then the data folder tells whose this host is.

@@ -4,9 +4,16 @@ use std::{os::unix::fs::MetadataExt as _, path::Path};
 
 use lanternway_net::Endpoint;
 
+use lanternway_files::{Lease, config::FileError};
+
 use super::Config;
 
 impl Config {
+    /// Refuses folders whose locks a start could not take, even once their holder has stopped.
+    pub(crate) fn check_leases(&self) -> Result<(), FileError> {
+        Lease::check(&self.keys).and_then(|()| Lease::check(&self.data_dir))
+    }
+
     pub(crate) fn has_data_in(&self, folder: &Path) -> bool {
         is_same(folder, &self.data_dir)
     }

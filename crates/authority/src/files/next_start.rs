@@ -53,7 +53,7 @@ fn check_files(
     if !running.has_data_in(&next.data_dir) {
         return refuse("`data_dir` now names another folder than its records are in, so a start would fail, or count as a lost disk".into());
     }
-    crate::check::check_leases(next)?;
+    next.check_leases()?;
     next.check_apart().or_else(|cause| refuse(cause.into()))?;
     if let Some(folder) = next.runtime_dir.as_ref()
         && next.runtime_dir != running.runtime_dir
