@@ -298,6 +298,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The figures of earlier releases](speed/figures-of-earlier-releases.md).
 - [A large network's witnesses are asked no faster than they answer](speed/witnesses-take-turns.md).
 
+### Measured after release 0.6
+
+- [What the fixes after release 0.6 cost](speed/what-the-fixes-after-0.6-cost.md).
+
 ## Bugs
 
 ### Lost disks
@@ -1287,3 +1291,4 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [A late answer dated an agent's start later](bugs/a-late-answer-dated-the-start-later.md).
 - [A read was given up before its disk had stalled](bugs/a-read-was-given-up-before-its-disk-had-stalled.md).
 - [A missing file of ids freed a dropped relay](bugs/a-missing-file-freed-a-dropped-relay.md).
+- [Asking for votes filled thin ports](bugs/asking-for-votes-filled-thin-ports.md).

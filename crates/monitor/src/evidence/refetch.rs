@@ -26,6 +26,8 @@ const LEAST_LIMIT_BYTES: usize = 16 << 20;
 const BYTES_PER_ENTRY: usize = 1 << 10;
 /// Votes that nobody has are asked for ever less often, down to once in so many periods.
 const LONGEST_PAUSE_PERIODS: u32 = 24;
+/// Votes that nobody has cost a request to each peer, and a long history of those would fill thin ports.
+const PAUSE_AFTER_A_MISS: Duration = Duration::from_secs(10);
 
 struct Refetch {
     folder: Arc<EvidenceFolder>,
@@ -62,28 +64,31 @@ fn step(schedule: &Schedule) -> Duration {
     (schedule.length / 16).min(Duration::from_secs(10))
 }
 
-/// For how long no round needs the link: from the present round's list until the earliest clock opens the next.
+/// For how long no list needs the link: from when the present round's has had its time to spread, until the earliest clock opens the next.
 fn idle_time(schedule: &Schedule, newest: Period, now: Timestamp) -> Option<Duration> {
     let round = schedule.round_at(now);
     let end = schedule.cut(round.next()) - schedule.skew();
-    (newest >= round && now < end).then(|| end.since(now))
+    (newest >= round && (schedule.valid_after(round)..end).contains(&now)).then(|| end.since(now))
 }
 
 impl Refetch {
-    /// The newest come first, since those are kept if not all fit.
+    /// The newest come first, since those are kept if not all fit. But none that was missed holds up the untried.
     async fn fill(&mut self) {
         let (chain, mut peers) = (self.archive.chain(), self.peers());
         self.tries.retain(|period, _| chain.contains(period));
         // The newest list's votes may be about to be saved.
-        for &period in chain.iter().take(HISTORY_DOCUMENTS).skip(1) {
+        let mut wanted = Vec::from_iter(chain.iter().copied().take(HISTORY_DOCUMENTS).skip(1));
+        wanted.sort_by_key(|it| self.tries.get(it).map(|(count, _)| *count));
+        for period in wanted {
             let is_due = (self.tries.get(&period)).is_none_or(|(_, due)| *due <= Instant::now());
-            if peers.is_empty() || period <= self.crowded_out {
+            if peers.is_empty() {
                 return;
             }
-            if !is_due || self.folder.has(&self.state, period) {
+            if !is_due || period <= self.crowded_out || self.folder.has(&self.state, period) {
                 continue;
             }
             let Some(votes) = self.fetch(period, &mut peers).await else {
+                sleep(PAUSE_AFTER_A_MISS).await;
                 continue;
             };
             let saved = self.folder.save_earlier(period, &votes, &chain);
@@ -173,7 +178,7 @@ impl Refetch {
 }
 
 #[test]
-fn nothing_is_fetched_from_just_before_a_cut_until_that_rounds_list_is_out() {
+fn nothing_is_fetched_from_just_before_a_cut_until_that_rounds_list_is_out_and_in_use() {
     let schedule = *crate::tests::hourly().network.schedule();
     let (cut, second) = (schedule.cut(Period(5)), Duration::from_secs(1));
     let idle = |newest, now| idle_time(&schedule, Period(newest), now);
@@ -181,5 +186,7 @@ fn nothing_is_fetched_from_just_before_a_cut_until_that_rounds_list_is_out() {
     for now in [cut - schedule.skew(), cut, cut + schedule.length / 2] {
         assert_eq!(idle(4, now), None);
     }
-    assert_eq!(idle(5, cut), Some(schedule.length - schedule.skew()));
+    let (top, end) = (schedule.valid_after(Period(5)), schedule.cut(Period(6)));
+    assert_eq!([idle(5, cut), idle(5, top - second)], [None; 2]);
+    assert_eq!(idle(5, top), Some(end.since(top) - schedule.skew()));
 }
