@@ -182,6 +182,11 @@ impl Scanner {
             Outcome::OwnFault => self.faulty.insert(family),
             Outcome::Result(_) => self.faulty.remove(&family),
         };
+        // It has had its turn, so an old result no longer only waits for a successor.
+        let now = self.clock.now();
+        if matches!(outcome, Outcome::OwnFault) && !self.results.is_outdated(now) {
+            self.results.tidy(|it| *it == relay, now);
+        }
         let (due, has_changed) = match outcome {
             // The fault may have ended just before the witness's run, or the list was out of date.
             Outcome::Result(0) if began_in_a_fault || !is_as_tried => (Instant::now(), false),

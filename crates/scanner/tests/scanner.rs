@@ -275,6 +275,17 @@ async fn a_pass_of_over_three_days_completes_the_file_and_keeps_it_whole() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lasting_fault_of_ipv4_keeps_no_old_result_in_a_file_that_ipv6_dates() {
+    let scene = Scene::new(0);
+    scene.list([1, 2, ONLY_IPV6 + 1]);
+    scene.scan(HOUR, honest).await;
+    assert_eq!(scene.weight(1), Some(100));
+    let over_ipv6 = |it| honest(it).filter(|_| it > ONLY_IPV6);
+    scene.scan(90 * HOUR, over_ipv6).await;
+    assert_eq!(scene.weight(1), None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_relay_with_only_ipv6_fails_only_where_ipv6_works() {
     let (scene, relay) = (Scene::new(0), ONLY_IPV6 + 1);
     scene.list([1, 2, relay]);
