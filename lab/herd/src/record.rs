@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Histogram;
 
+/// So many figures of goodput fit on a line.
+const GOODPUT_STEPS: usize = 20;
+
 /// The waits and counts of one wave of clients, or the sum of several.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct WaveRecord {
@@ -300,9 +303,22 @@ impl fmt::Display for WaveRecord {
             write!(f, "{name}: seen by {mean:.1} servers, {most} at most")?;
             for (kind, waits) in &class.waits_by_line {
                 write!(f, "; p99 {:.2} s at {kind}", waits.quantile(0.99))?;
+                if let never @ 1.. = waits.unfinished() {
+                    write!(f, " ({never} of {} never)", waits.count())?;
+                }
             }
             writeln!(f)?;
         }
+        let step_s = self.goodput_bytes.len().div_ceil(GOODPUT_STEPS).max(1);
+        write!(f, "goodput in kB/s, in steps of {step_s} s:")?;
+        for step in self.goodput_bytes.chunks(step_s) {
+            write!(
+                f,
+                " {}",
+                step.iter().sum::<u64>() / (1000 * step.len() as u64)
+            )?;
+        }
+        writeln!(f)?;
         write!(
             f,
             "generator late by {:.3} s at p99, {:.3} s at most",

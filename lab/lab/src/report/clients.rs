@@ -52,6 +52,8 @@ pub struct Cost {
     pub p99_by_line: BTreeMap<String, f64>,
     /// The mean wait of each kind.
     pub mean_by_line: BTreeMap<String, f64>,
+    /// How many of each kind never finished.
+    pub unfinished_by_line: BTreeMap<String, u64>,
     /// How many clients finished over each.
     pub transports: BTreeMap<String, u64>,
 }
@@ -163,6 +165,9 @@ impl Waits {
                 most_servers,
                 mean_by_line: (by_line.clone())
                     .map(|(kind, waits)| (kind.clone(), waits.mean()))
+                    .collect(),
+                unfinished_by_line: (by_line.clone())
+                    .map(|(kind, waits)| (kind.clone(), waits.unfinished()))
                     .collect(),
                 p99_by_line: by_line
                     .map(|(kind, waits)| (kind.clone(), waits.quantile(0.99)))
