@@ -294,6 +294,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Every miss of the download, and its attempt](speed/every-miss-and-its-attempt.md).
 - [What doesn't grow with the network: each target, and what stands in its way](speed/what-does-not-grow.md).
 - [Where the time goes](speed/where-the-time-goes.md).
+- [An overload and a late list on separate machines](speed/an-overload-on-separate-machines.md).
 - [Measuring release 0.6 against 0.5.1](speed/measuring-release-0.6.md).
 - [The figures of earlier releases](speed/figures-of-earlier-releases.md).
 - [A large network's witnesses are asked no faster than they answer](speed/witnesses-take-turns.md).
