@@ -14,7 +14,9 @@ const AGREEMENT_WORK: f64 = 24_000.0;
 const SLICE_WORK: f64 = 8.0 * AGREEMENT_WORK;
 /// The speed is averaged over enough work to span the pauses of a process that has a quota.
 const AVERAGED_WORK: f64 = 64.0 * SLICE_WORK;
-/// A longer step means that the process was stopped, which says nothing of its speed.
+/// Pauses are averaged over this time, so that a single one sets off no long burst.
+const AVERAGED_PAUSES_S: f64 = 1.0;
+/// The usual period of a quota. A longer step means that the process was stopped, which says nothing of its speed.
 const MAX_STEP: Duration = Duration::from_millis(100);
 /// The part of the time that turns are sure of while the socket never runs dry.
 const WORK_SHARE: RangeInclusive<f64> = 0.25..=0.875;
@@ -28,6 +30,8 @@ pub(super) struct Processor {
     left_work: f64,
     /// The time that turns are owed of their share.
     owed_s: f64,
+    /// The length of the pauses in which replies have lately waited, each weighted by that length.
+    pause_s: f64,
 }
 
 fn work(bytes: usize, opens_question: bool) -> f64 {
@@ -41,12 +45,28 @@ impl Processor {
             s_per_work: 0.0,
             left_work: f64::INFINITY,
             owed_s: 0.0,
+            pause_s: 0.0,
         }
     }
 
     /// How long it takes over a reply.
     pub(super) fn time_s(&self, bytes: usize, opens_question: bool) -> f64 {
         work(bytes, opens_question) * self.s_per_work
+    }
+
+    /// Notes the time since the scheduler last ran.
+    pub(super) fn note_pause(&mut self, pause_s: f64, replies_waited: bool) {
+        let pause_s = pause_s.min(MAX_STEP.as_secs_f64());
+        let seen_s = if replies_waited { pause_s } else { 0.0 };
+        self.pause_s += (seen_s - self.pause_s) * pause_s / AVERAGED_PAUSES_S;
+    }
+
+    /// How much of the link's time it must be able to send at once, for the link to last through most of its pauses.
+    ///
+    /// A process that has a quota, or a busy host, runs for a few milliseconds and then stands still for tens.
+    /// See `journal/speed/a-paused-cache-left-its-link-idle.md`.
+    pub(super) fn burst_s(&self) -> f64 {
+        (2.0 * self.pause_s).min(MAX_STEP.as_secs_f64())
     }
 
     pub(super) fn has_room(&self) -> bool {

@@ -60,3 +60,41 @@ fn questions_pass_snapshots_which_keep_an_eighth_of_the_processor() {
     assert!(in_a_rush < 0.001, "{in_a_rush}");
     assert!((0.11..0.14).contains(&lasting), "{lasting}");
 }
+
+/// A link with a long line of deltas.
+fn lined_link() -> Link {
+    let mut link = Link::new();
+    for _ in 0..20_000 {
+        link.ask_as_stranger(Class::Datagram, DELTA_BYTES).unwrap();
+    }
+    link
+}
+
+/// The seconds of the link that the server sends at once after such a pause.
+fn burst_after(link: &mut Link, pause_ms: u32) -> f64 {
+    let before_s = link.sent_s(|_| true);
+    link.now += (pause_ms - 1) * TICK;
+    link.idle(1);
+    link.sent_s(|_| true) - before_s
+}
+
+#[test]
+fn a_server_that_runs_only_now_and_then_fills_its_link_and_does_not_overfill_it() {
+    for pause_ms in [30, 100] {
+        let mut link = lined_link();
+        let bursts = [(); 40].map(|()| burst_after(&mut link, pause_ms));
+        let used = bursts[30..].iter().sum::<f64>() / (10 * pause_ms * TICK).as_secs_f64();
+        assert!((0.98..1.02).contains(&used), "{used} at {pause_ms} ms");
+    }
+}
+
+#[test]
+fn one_long_pause_sets_off_no_long_burst_and_nor_do_pauses_that_are_over() {
+    let mut link = lined_link();
+    assert!(burst_after(&mut link, 5000) < 0.025);
+    for _ in 0..20 {
+        burst_after(&mut link, 100);
+    }
+    link.idle(4000);
+    assert!(burst_after(&mut link, 100) < 0.03);
+}
