@@ -40,7 +40,10 @@ impl Client {
             .filter(|it| oldest <= *it && self.now() <= self.schedule().usable_until(*it))
     }
 
-    /// Takes such a list back into use, if the servers of a download agree with the clock.
+    /// Takes such a list back into use, if most sealed times or the authorities agree with the clock.
+    ///
+    /// To a client that hears neither, a clock that was set right looks like one that was set back and is echoed. So it
+    /// waits for the next list.
     pub(super) async fn hear_denials_of_expiry(&self, report: &Report) {
         let Some(period) = self.disputed_expiry() else {
             return;
@@ -50,22 +53,14 @@ impl Client {
             let deniers = sealed_times(said).iter().filter(|it| **it < expiry).count();
             deniers > (said.times.len() / 2).max(1)
         };
-        // Mirrors and the user's own servers may have no keys, and where those are asked there may be nobody else.
-        let mirrors = self.held().mirrors.for_annex().concat();
-        let is_alone = self.0.settings.only.is_some()
-            || (report.times.iter()).any(|said| mirrors.iter().any(|it| said.server == it.into()));
-        let is_lifted = if is_alone {
-            // One of two can't keep the list away. If that one is right, its word is followed up next.
-            let deniers = words(report).iter().filter(|it| it.time < expiry).count();
-            deniers >= report.times.len().div_ceil(2).max(1)
-        } else if is_denied(report) {
-            true
-        } else if report.outcome == Outcome::Current {
-            // The first server had the next list, so no other was heard.
-            is_denied(&self.ask_the_time(&self.caches(None)).await)
-        } else {
-            false
-        };
+        // The first source had the next list, so no other was heard.
+        let lacks_witnesses = report.outcome == Outcome::Current && self.0.settings.only.is_none();
+        let is_lifted = is_denied(report)
+            || lacks_witnesses && is_denied(&self.ask_the_time(&self.caches(None)).await)
+            // They are asked anew, since an earlier answer has run on by a clock that stands still in a sleep.
+            || self.0.settings.only.is_some()
+                && words(report).iter().any(|it| it.time < expiry)
+                && (self.ask_authorities().await).is_some_and(|it| it < expiry);
         if is_lifted {
             self.0.settings.clock.forget_expiry();
         }

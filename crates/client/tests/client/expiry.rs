@@ -294,6 +294,7 @@ async fn a_corrected_clock_has_its_list_though_the_next_is_out_or_a_named_server
         sleep(HOUR * 9 / 10).await;
         machine.serve(GUARD, 101);
         machine.serve(FALLBACKS, 101);
+        machine.serve(if is_confined { AUTHORITIES } else { 0..0 }, 101);
         let client = match is_confined {
             true => machine
                 .builder()
@@ -358,6 +359,7 @@ async fn one_fast_server_of_two_does_not_keep_the_list_from_a_corrected_clock() 
     assert_eq!(in_use(&machine.start()), None);
     machine.set_clock(0);
     machine.serve(10..11, 100);
+    machine.serve(AUTHORITIES, 100);
     let (late, content) = (machine.stage.top_of(124), holding(&[&machine.list(100)]));
     (machine.stage).put(11, move |call| {
         answer(call, 11, late, content.clone(), NO_QUEUE)
@@ -381,4 +383,19 @@ async fn a_client_that_has_no_use_for_a_map_leaves_the_note_of_its_expiry() {
     refresh(&machine.builder().whole_lists().build().unwrap()).await;
     machine.set_clock(-7);
     assert_eq!(in_use(&machine.start()), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_named_server_that_echoes_a_clock_which_was_set_back_revives_no_list() {
+    for authorities in [AUTHORITIES, 0..0] {
+        let machine = Machine::new();
+        sleep(7 * HOUR).await;
+        assert_eq!(in_use(&machine.start()), None);
+        machine.set_clock(-7);
+        machine.serve(authorities, 107);
+        let content = holding(&[&machine.list(100)]);
+        (machine.stage).serve_behind(10..11, &content, NO_QUEUE, 7 * HOUR);
+        let client = machine.builder().only(url(10).parse().unwrap());
+        assert_eq!(refresh(&client.build().unwrap()).await.0, None);
+    }
 }

@@ -391,8 +391,13 @@ async fn an_expired_map_draws_the_same_requests_from_both_kinds_of_client() {
 async fn a_fast_clock_is_named_where_there_are_maps_and_the_list_is_there_once_it_is_set_right() {
     use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
     let stage = Stage::new(|_| true);
+    let world = stage.world.clone();
     let dated = Cache {
         dated: Some((0, 0)),
+        testimony: Some(Arc::new(move |head| {
+            let seat = crate::mock::named_seat(&world.test, head)?;
+            crate::mock::signed_time(&world.test, seat, head, world.now())
+        })),
         ..stage.cache.clone()
     };
     for builder in [stage.client(), stage.client().whole_lists()] {

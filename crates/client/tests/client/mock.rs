@@ -327,3 +327,11 @@ pub fn signed_time(
     };
     Some(told.sign(&test.network, &test.signers[seat], &nonce.parse().ok()?))
 }
+
+/// The seat of the authority that a question for the time is to be passed on to.
+pub fn named_seat(test: &TestNetwork, head: &str) -> Option<usize> {
+    let path = head.split_once(wire::TESTIMONY_PREFIX)?.1;
+    let named = path.split_once(' ')?.0.split_once('/')?.1;
+    let named: lanternway_format::Digest = named.parse().unwrap();
+    (test.identities.iter()).position(|it| it.public().0 == named.0)
+}

@@ -165,3 +165,47 @@ async fn a_date_that_calls_the_list_over_sends_no_right_clock_to_another_source(
     assert_eq!(outcome(&refresh(scene.from(&[A, B])).await).0, 100);
     assert_eq!(scene.net.b.take_paths().len(), 0, "the second was asked");
 }
+
+#[tokio::test(start_paused = true)]
+async fn mirrors_that_echo_a_clock_which_was_set_back_revive_no_list() {
+    // The path can write the dates of any number of them.
+    for (sources, is_confined) in [(&[A][..], true), (&[A, B], true), (&[A], false)] {
+        let (scene, state) = (Scene::new(&[]), tempfile::tempdir().unwrap());
+        let client = |behind| {
+            let builder = match is_confined {
+                true => scene.from(sources),
+                false => scene.client().mirrors(mirror(A)),
+            };
+            let world = scene.world.clone();
+            let builder = builder.clock(move || world.now() - behind);
+            let builder = builder.blocking_on_saves().state_dir(state.path());
+            builder.build().unwrap()
+        };
+        for site in [&scene.net.a, &scene.net.b] {
+            site.publish(&scene.history, 90, 100);
+        }
+        client(Duration::ZERO).refresh().await.unwrap();
+        tokio::time::sleep(PERIOD * 7).await;
+        assert!(client(Duration::ZERO).directory().is_err());
+        for site in [&scene.net.a, &scene.net.b] {
+            let world = scene.world.clone();
+            site.tell_time(move || world.now() - PERIOD * 7, 0);
+        }
+        let error = client(PERIOD * 7).refresh().await.unwrap_err().to_string();
+        assert!(error.contains("was seen to have passed"), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fast_clock_that_is_set_right_has_a_list_from_a_mirror_at_the_next_top() {
+    let (scene, state) = (Scene::new(&[]), tempfile::tempdir().unwrap());
+    let builder = || scene.from(&[A]).blocking_on_saves().state_dir(state.path());
+    scene.publish(100);
+    refresh(builder()).await;
+    let world = scene.world.clone();
+    let fast = builder().clock(move || world.now() + PERIOD * 24);
+    assert!(fast.build().unwrap().directory().is_err());
+    let client = builder().build().unwrap();
+    tokio::spawn(client.clone().follow());
+    scene.check_following(&client, 101..=102).await;
+}
