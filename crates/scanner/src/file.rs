@@ -75,9 +75,11 @@ impl ResultsFile {
         relays.sort_unstable_by_key(|(relay, _)| *relay);
         for (relay, record) in relays {
             let rates = Vec::from_iter(record.rates.iter().map(u32::to_string));
+            let held =
+                (record.held).map_or(String::new(), |it| format!(" held_at={}", it.as_secs()));
             let _ = writeln!(
                 text,
-                "bw={}{mark} master_key_ed25519={relay} node_id=${} measured_at={} results={}",
+                "bw={}{mark} master_key_ed25519={relay} node_id=${} measured_at={}{held} results={}",
                 record.bandwidth(),
                 hex::encode_upper(relay.id().0),
                 record.time.as_secs(),
@@ -91,8 +93,10 @@ impl ResultsFile {
 fn parse_line(line: &str) -> Option<(PublicKey, Record)> {
     let value = |key| line.split(' ').find_map(|pair| pair.strip_prefix(key));
     let rates = value("results=")?.split(',').take(KEPT_RESULTS);
+    let time = |key| Some(Timestamp::from_secs(value(key)?.parse().ok()?));
     let record = Record {
-        time: Timestamp::from_secs(value("measured_at=")?.parse().ok()?),
+        time: time("measured_at=")?,
+        held: time("held_at="),
         rates: rates.map(|it| it.parse().ok()).collect::<Option<_>>()?,
     };
     Some((value("master_key_ed25519=")?.parse().ok()?, record))

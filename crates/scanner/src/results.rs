@@ -11,7 +11,8 @@ use serde::Serialize;
 pub const KEPT_RESULTS: usize = 5;
 /// How long results count without a newer one. It is as long as authorities use a file.
 const LIFETIME: Duration = Duration::from_secs(3 * 24 * 3600);
-/// How long a relay that is out of use keeps its results.
+/// How long a relay keeps its results while it is out of use, or the line is too slow for it. The fastest relays may
+/// as well have slowed down together, so that must end.
 const MEMORY: Duration = Duration::from_secs(28 * 24 * 3600);
 
 #[derive(Default)]
@@ -28,15 +29,28 @@ impl Results {
         let mut rates = earlier.map_or(Vec::new(), |it| it.rates);
         rates.insert(0, rate);
         rates.truncate(KEPT_RESULTS);
-        self.relays.insert(relay, Record { time, rates });
+        let held = None;
+        self.relays.insert(relay, Record { time, rates, held });
     }
 
-    /// Forgets what isn't recent of the relays that `need_recent` results, and what is very old of the others.
+    /// Lets a relay's results count for longer, since the line is too slow for a new one.
+    pub fn hold(&mut self, relay: &PublicKey, now: Timestamp) {
+        (self.relays.entry(*relay)).and_modify(|it| it.held = Some(now));
+    }
+
+    /// Forgets one relay's results if they no longer count, unless the whole file is too old for use.
+    pub fn forget_if_old(&mut self, relay: &PublicKey, now: Timestamp) {
+        if self.relays.get(relay).is_some_and(|it| !it.counts(now)) && !self.is_outdated(now) {
+            self.relays.remove(relay);
+        }
+    }
+
+    /// Forgets what no longer counts of the relays that `need_recent` results, and what is very old of the others.
     pub fn tidy(&mut self, need_recent: impl Fn(&PublicKey) -> bool, now: Timestamp) {
         self.relays.retain(|relay, record| {
             // One result from a clock that was ahead would date the file so that no authority uses it.
             record.time = record.time.min(now);
-            record.is_recent(now) || !need_recent(relay) && now.since(record.time) <= MEMORY
+            record.counts(now) || !need_recent(relay) && now.since(record.time) <= MEMORY
         });
     }
 
@@ -45,9 +59,9 @@ impl Results {
         !self.relays.values().any(|it| it.is_recent(now))
     }
 
-    /// The relay's second best recent result, or its only one. The best may have been luck.
+    /// The relay's second best result, or its only one, if those count. The best may have been luck.
     pub fn figure(&self, relay: &PublicKey, now: Timestamp) -> Option<u32> {
-        let record = self.relays.get(relay).filter(|it| it.is_recent(now));
+        let record = self.relays.get(relay).filter(|it| it.counts(now));
         record.map(|it| it.ranked(usize::from(it.rates.len() > 1)))
     }
 
@@ -62,11 +76,18 @@ pub struct Record {
     pub time: Timestamp,
     /// In kB/s, the newest first, and never none. A failure is a 0, so failing is never better than being slow.
     pub rates: Vec<u32>,
+    /// When the line was last found too slow for a newer one.
+    pub held: Option<Timestamp>,
 }
 
 impl Record {
     fn is_recent(&self, now: Timestamp) -> bool {
         now.since(self.time) <= LIFETIME
+    }
+
+    fn counts(&self, now: Timestamp) -> bool {
+        let is_held = self.held.is_some_and(|it| now.since(it) <= LIFETIME);
+        self.is_recent(now) || is_held && now.since(self.time) <= MEMORY
     }
 
     /// The second best of five results, or the best of fewer.

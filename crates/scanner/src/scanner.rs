@@ -24,8 +24,8 @@ use crate::{Coverage, HookError, Relay};
 
 /// A trial's witnesses are among so many relays, drawn at random. They nearly always include some of the fastest tenth.
 const CANDIDATES: usize = 64;
-/// How many times sooner than its next turn a relay is tried again, if this machine seems to lack IPv6.
-const IPV6_TRIES_PER_TURN: u32 = 8;
+/// How many times sooner than its next turn a relay is tried again, in a fault of the scanner's own that may well last.
+const TRIES_PER_TURN: u32 = 8;
 /// The file is written at most once a second, and more seldom if it is long, so as not to wear out a disk.
 const SAVED_RELAYS_PER_SECOND: u64 = 100;
 
@@ -50,8 +50,6 @@ pub struct Scanner {
     running: HashSet<PublicKey>,
     /// The relays that make up the first pass, once there is a list.
     first_pass: Option<HashSet<PublicKey>>,
-    /// The families of addresses for which the last trial found a fault of the scanner's own.
-    faulty: HashSet<Family>,
 }
 
 #[derive(Clone)]
@@ -62,7 +60,7 @@ struct Turn {
 }
 
 /// That of the address which a hook tries first. A machine may lack either.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Family {
     V4,
     V6,
@@ -89,7 +87,6 @@ impl Scanner {
             listed: HashMap::new(),
             running: HashSet::new(),
             first_pass: None,
-            faulty: HashSet::new(),
         })
     }
 
@@ -112,15 +109,14 @@ impl Scanner {
                 Some(turn) = when_due(next) => {
                     self.running.insert(turn.relay.identity);
                     let (subject, witnesses) = (self.subject(&turn), self.witnesses(&turn.relay));
-                    let began_in_a_fault = self.faulty.contains(&Family::of(&turn.relay.addresses));
                     let (length, measure) = (self.pace.length, &measure);
                     trials.push(async move {
                         let outcome = trial::run(&subject, witnesses, length, measure).await;
-                        (subject.relay, outcome, began_in_a_fault)
+                        (subject.relay, outcome)
                     });
                 }
-                Some((relay, outcome, began_in_a_fault)) = trials.next() => {
-                    is_unsaved |= self.handle_outcome(&relay, outcome, began_in_a_fault);
+                Some((relay, outcome)) = trials.next() => {
+                    is_unsaved |= self.handle_outcome(&relay, outcome);
                 }
                 () = sleep_until(next_save), if is_unsaved => {
                     next_save = Instant::now() + Duration::from_secs(1 + self.listed.len() as u64 / SAVED_RELAYS_PER_SECOND);
@@ -172,34 +168,34 @@ impl Scanner {
     }
 
     /// Returns whether the file has changed.
-    fn handle_outcome(&mut self, tried: &Relay, outcome: Outcome, began_in_a_fault: bool) -> bool {
+    fn handle_outcome(&mut self, tried: &Relay, outcome: Outcome) -> bool {
         let (relay, family) = (tried.identity, Family::of(&tried.addresses));
         self.running.remove(&relay);
         let is_as_tried = (self.listed.get(&relay)).is_some_and(|Turn { relay: it, .. }| {
             (it.onion_key, &it.addresses) == (tried.onion_key, &tried.addresses)
         });
-        match outcome {
-            Outcome::OwnFault => self.faulty.insert(family),
-            Outcome::Result(_) => self.faulty.remove(&family),
-        };
-        // It has had its turn, so an old result no longer only waits for a successor.
         let now = self.clock.now();
-        if matches!(outcome, Outcome::OwnFault) && !self.results.is_outdated(now) {
-            self.results.tidy(|it| *it == relay, now);
+        // It has had its turn, so an old result no longer only waits for a successor.
+        if matches!(outcome, Outcome::NoRoute) {
+            self.results.forget_if_old(&relay, now);
         }
+        let soon = Instant::now() + self.pace.every / TRIES_PER_TURN;
         let (due, has_changed) = match outcome {
-            // The fault may have ended just before the witness's run, or the list was out of date.
-            Outcome::Result(0) if began_in_a_fault || !is_as_tried => (Instant::now(), false),
+            Outcome::Result(0) if !is_as_tried => (Instant::now(), false),
             Outcome::Result(rate) => {
                 self.add_result(relay, rate);
                 (self.draw_turn(&relay), true)
             }
+            Outcome::SlowLine => {
+                self.results.hold(&relay, now);
+                (soon, true)
+            }
             // A machine without IPv6 still measures nearly all relays, so the first pass goes on without this one.
-            Outcome::OwnFault if family == Family::V6 => (
-                Instant::now() + self.pace.every / IPV6_TRIES_PER_TURN,
+            Outcome::NoRoute if family == Family::V6 => (
+                soon,
                 self.first_pass.as_mut().is_some_and(|it| it.remove(&relay)),
             ),
-            Outcome::OwnFault => (Instant::now(), false),
+            Outcome::NoRoute => (Instant::now(), false),
         };
         self.listed.entry(relay).and_modify(|turn| turn.due = due);
         has_changed
@@ -216,7 +212,7 @@ impl Scanner {
         self.results.add(relay, rate, now);
     }
 
-    /// A relay can't foresee its turn, and no result brings it nearer: a second try would be a reward for failing.
+    /// A relay can't foresee its turn, and no result brings it nearer: an early trial would be a reward for failing.
     fn draw_turn(&self, relay: &PublicKey) -> Instant {
         let wait = self.pace.every.mul_f64(rand::random_range(0.5..1.5));
         let record = self.results.relays.get(relay);

@@ -146,13 +146,13 @@ async fn newcomers_neither_take_the_file_out_of_use_nor_push_ahead() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_relay_that_fails_gets_the_least_weight_and_no_second_try() {
+async fn a_relay_that_fails_gets_the_least_weight_and_no_second_trial() {
     let scene = Scene::new(3);
     scene.scan(MINUTE, honest).await;
     scene.list(1..=4);
     let rate = |number| honest(number).filter(|_| number < 3);
     scene.scan(3 * HOUR, rate).await;
-    assert_eq!((scene.weight(4), scene.runs_of(4)), (Some(1), 1));
+    assert_eq!((scene.weight(4), scene.runs_of(4)), (Some(1), 2));
     scene.scan(FIVE_TURNS, rate).await;
     assert_eq!(
         [1, 2, 3].map(|it| scene.weight(it)),
@@ -335,5 +335,63 @@ async fn a_failure_by_a_list_that_has_been_withdrawn_does_not_count() {
         })
     };
     scene.scan(MINUTE, rate).await;
-    assert_eq!((scene.runs_of(2), scene.weight(2)), (1, None));
+    assert_eq!((scene.runs_of(2), scene.weight(2)), (2, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fault_that_begins_and_ends_within_one_trial_is_no_relays_own() {
+    for in_the_fault in [None, Some(10)] {
+        let scene = Scene::new(2);
+        scene.scan(FIVE_TURNS, |_| Some(5000)).await;
+        // Each of its trials begins with such a fault.
+        let before = scene.runs_of(1);
+        let is_hit = |it| it == 1 && (scene.runs_of(1) - before) % 2 == 1;
+        let rate = |it| if is_hit(it) { in_the_fault } else { Some(5000) };
+        scene.scan(FIVE_TURNS, rate).await;
+        let text = fs::read_to_string(scene.path()).unwrap();
+        assert_eq!(text.matches("=5000,5000,5000,5000,5000").count(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_gains_no_weight_by_failing_until_it_is_warned() {
+    let scene = Scene::new(2);
+    scene.scan(FIVE_TURNS, |_| Some(300)).await;
+    let before = scene.runs_of(1);
+    let rate = |it| match it {
+        1 => Some(9000).filter(|_| (scene.runs_of(1) - before).is_multiple_of(2)),
+        _ => Some(300),
+    };
+    scene.scan(FIVE_TURNS, rate).await;
+    assert_eq!(scene.weight(1), Some(300));
+}
+
+/// Relays 1 to 4 carry 5,000 and relay 5 carries 100. For so many days, with a restart on each, the line carries 300.
+async fn after_a_slow_line(days: u32, relays: u32) -> Scene {
+    let scene = Scene::new(relays);
+    let capacity = |it| if it == 5 { 100 } else { 5000 };
+    scene.scan(FIVE_TURNS, |it| Some(capacity(it))).await;
+    for _ in 0..days {
+        (scene.scan(24 * HOUR, |it| Some(capacity(it).min(300)))).await;
+    }
+    scene
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_stays_slow_for_weeks_costs_no_weight() {
+    for relays in [4, 5] {
+        let scene = after_a_slow_line(27, relays).await;
+        assert_eq!([1, 2, 3, 4].map(|it| scene.weight(it)), [Some(5000); 4]);
+        assert_eq!(scene.file().is_fresh(scene.clock.now()), relays == 5);
+        // No old result counts beside a new one.
+        scene.scan(2 * HOUR, |_| Some(4000)).await;
+        assert_eq!([1, 2, 3, 4].map(|it| scene.weight(it)), [Some(4000); 4]);
+    }
+}
+
+/// The fastest relays may as well have slowed down together.
+#[tokio::test(start_paused = true)]
+async fn after_four_weeks_a_slow_line_is_believed() {
+    let scene = after_a_slow_line(29, 5).await;
+    assert_eq!([1, 2, 3, 4].map(|it| scene.weight(it)), [Some(300); 4]);
 }
