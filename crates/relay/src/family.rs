@@ -68,6 +68,15 @@ pub(crate) struct Sources<'a> {
 impl Sources<'_> {
     /// The family that they give a relay which has been in the `last` one.
     pub fn read(&self, last: Option<Consent>) -> Result<Option<Consent>, RelayError> {
+        let given = self.given(last)?;
+        // Also with a certificate, since the key may have gone offline before any trace was left, or with its trace.
+        if let Some((path, Consent(family, _))) = self.key.zip(given).filter(|_| self.may_write) {
+            leave_trace(path, family);
+        }
+        Ok(given)
+    }
+
+    fn given(&self, last: Option<Consent>) -> Result<Option<Consent>, RelayError> {
         let certificate = &self.files.family;
         if is_there(certificate) {
             let read = FamilyCertificate::read(certificate, self.network, self.identity)?;
@@ -81,9 +90,6 @@ impl Sources<'_> {
             }
             _ => None,
         };
-        if let Some((path, key)) = self.key.zip(key.as_ref()).filter(|_| self.may_write) {
-            leave_trace(path, key);
-        }
         let statement = Descriptor::family_statement(self.network, self.identity);
         let given = key.map(|it| Consent(it.public(), it.sign(&statement)));
         // With offline keys, the last one may have come from a certificate that a renewal has left out.
@@ -99,23 +105,38 @@ impl Sources<'_> {
 
     fn found(&self, path: &Path) -> Result<SecretKey, RelayError> {
         let _founding = (self.neighbours.founding.lock()).expect("no holder panics");
-        // The key comes before its trace, so another agent may be making both just now.
-        let (trace, is_traced) = (trace_of(path), is_there(&trace_of(path)));
         if !is_there(path) {
             if let Some(member) = self.neighbours.member(path) {
                 let key = path.into();
                 return Err(RelayError::FamilyElsewhere { key, member });
             }
-            if is_traced {
-                let key = path.into();
-                return Err(RelayError::FamilyKeyGone { key, trace });
-            }
+            check_not_gone(path)?;
             if !self.may_write {
                 return Ok(SecretKey::generate());
             }
             warn!("{} is missing, so a new family is made", path.display());
         }
-        Ok(config::read_or_create_key(path)?)
+        read_or_create_family_key(path)
+    }
+}
+
+/// Reads a family key, and notes beside it that it is in use.
+pub fn read_family_key(path: &Path) -> Result<SecretKey, RelayError> {
+    Ok(config::read_key(path).inspect(|key| leave_trace(path, key.public()))?)
+}
+
+/// The same, but makes the key if there has never been one of that name.
+pub fn read_or_create_family_key(path: &Path) -> Result<SecretKey, RelayError> {
+    check_not_gone(path)?;
+    Ok(config::read_or_create_key(path).inspect(|key| leave_trace(path, key.public()))?)
+}
+
+fn check_not_gone(path: &Path) -> Result<(), RelayError> {
+    let (key, trace) = (path.into(), trace_of(path));
+    // The key comes before its trace, so another agent may be making both just now.
+    match is_there(&trace) && !is_there(path) {
+        true => Err(RelayError::FamilyKeyGone { key, trace }),
+        false => Ok(()),
     }
 }
 
@@ -125,8 +146,8 @@ fn trace_of(key: &Path) -> PathBuf {
 }
 
 /// Where that can't be written, no new key can be made either.
-fn leave_trace(path: &Path, key: &SecretKey) {
-    let (trace, line) = (trace_of(path), format!("{}\n", key.public().id()));
+fn leave_trace(path: &Path, family: PublicKey) {
+    let (trace, line) = (trace_of(path), format!("{}\n", family.id()));
     if config::read_text(&trace, 1024).ok().as_ref() != Some(&line) {
         let _ = config::write_atomically(&trace, line.as_bytes());
     }

@@ -30,6 +30,7 @@ pub use condition::Report;
 pub use config::RelayConfig;
 pub use error::RelayError;
 pub use evidence::{read_evidence, write as write_evidence};
+pub use family::{read_family_key, read_or_create_family_key};
 pub use host::{Board, Findings, Host, HostConfig, HostStatus};
 pub use lanternway_announce::Margin;
 pub use offline::Master;

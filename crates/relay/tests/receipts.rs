@@ -4,7 +4,7 @@
 mod seats;
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use lanternway_format::{
     Document, Epoch, ExitPolicy, Network, Period, Standing, Testimony, revision,
 };
 use lanternway_net::{system_time, wire};
-use lanternway_relay::{Outcome, Relay, RelayError, Settings, read_evidence};
+use lanternway_relay::{Master, Outcome, Relay, RelayError, Settings, read_evidence};
 use tempfile::TempDir;
 
 use seats::{Request, Seats};
@@ -30,7 +30,7 @@ struct World {
     published: Vec<Document>,
     serves_clients: bool,
     folder: TempDir,
-    family_key: Option<&'static str>,
+    family_key: Option<PathBuf>,
     /// The revision that it tells the first run.
     first: u32,
     /// How many have ended. Each later one is told the revision of the one before, so the agent counts on from its folder.
@@ -98,7 +98,7 @@ impl World {
             version: None,
             contact: None,
             onion_key: None,
-            family_key: self.family_key.map(|name| self.dir().join(name)),
+            family_key: (self.family_key.as_ref()).map(|name| self.dir().join(name)),
         };
         match standing {
             Standing::Active => relay.list_once(&settings, limit).await,
@@ -316,13 +316,13 @@ async fn a_try_that_outlasts_the_limit_names_the_causes_that_it_has_met() {
 #[tokio::test]
 async fn a_mistyped_family_key_takes_no_relay_out_of_its_family() {
     let mut world = World::new().await;
-    world.family_key = Some("family.key");
+    world.family_key = Some("family.key".into());
     world.run(Standing::Active).await.unwrap();
-    world.family_key = Some("famly.key");
+    world.family_key = Some("famly.key".into());
     let refusal = world.run(Standing::Active).await.unwrap_err().to_string();
     assert!(refusal.contains("famly.key is missing"), "{refusal}");
     assert!(!world.dir().join("famly.key").exists());
-    for on_purpose in [None, Some("famly.key")] {
+    for on_purpose in [None, Some("famly.key".into())] {
         world.family_key = on_purpose;
         world.run(Standing::Active).await.unwrap();
     }
@@ -343,7 +343,7 @@ async fn a_repeated_run_fetches_neither_a_snapshot_nor_an_annex() {
 #[tokio::test]
 async fn a_new_relay_founds_no_family_in_place_of_a_key_that_has_gone_offline() {
     let mut world = World::new().await;
-    world.family_key = Some("family.key");
+    world.family_key = Some("family.key".into());
     world.run(Standing::Active).await.unwrap();
     for name in ["family.key", "identity.key", "descriptor"] {
         fs::remove_file(world.dir().join(name)).unwrap();
@@ -355,4 +355,20 @@ async fn a_new_relay_founds_no_family_in_place_of_a_key_that_has_gone_offline() 
     );
     fs::remove_file(world.dir().join("family.key.id")).unwrap();
     world.run(Standing::Active).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_agent_with_a_certificate_keeps_another_from_founding_a_family_under_its_keys_name() {
+    let (mut member, mut newcomer) = (World::new().await, World::new().await);
+    let path = member.dir().join("family.key");
+    let (offline, family) = (member.dir().join("offline"), testing::key("family", 0));
+    let network = &member.net.network;
+    let master = Master::create(&offline).unwrap();
+    master.join(network, &family, member.dir()).unwrap();
+    let identity = member.dir().join("identity.key");
+    fs::copy(offline.join("identity.key"), identity).unwrap();
+    (member.family_key, newcomer.family_key) = (Some(path.clone()), Some(path));
+    member.run(Standing::Active).await.unwrap();
+    let refusal = newcomer.run(Standing::Active).await.unwrap_err();
+    assert!(matches!(refusal, RelayError::FamilyKeyGone { .. }));
 }

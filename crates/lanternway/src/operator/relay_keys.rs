@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
-use lanternway_files::config;
 use lanternway_net::system_time;
 use lanternway_relay::Master;
 use serde_json::json;
@@ -74,7 +73,7 @@ fn init(options: &Init, output: &Output) -> anyhow::Result<()> {
         bail!("{} exists already, so no key was made", file.display());
     }
     if let Some(path) = &options.family_key {
-        config::read_or_create_key(path)?;
+        lanternway_relay::read_or_create_family_key(path)?;
     }
     let (mut relays, mut lines) = (Vec::new(), Vec::new());
     for folder in &options.folders {
@@ -90,7 +89,7 @@ fn renew(options: &Renew, output: &Output) -> anyhow::Result<()> {
     let family = options
         .family_key
         .as_deref()
-        .map(config::read_key)
+        .map(lanternway_relay::read_family_key)
         .transpose()?;
     // All are read first, so that a slip in one name writes nothing.
     let (mut masters, mut outs) = (Vec::new(), BTreeSet::new());

@@ -238,3 +238,23 @@ fn an_unfit_signing_key_or_family_certificate_is_refused_by_name() {
         fail(dir, &format!("{RUN} --timeout 100ms"), 1, cause);
     }
 }
+
+#[test]
+fn no_command_founds_a_family_in_place_of_a_key_that_only_relay_keys_has_used() {
+    let (folder, _port) = folder();
+    let dir = folder.path();
+    let assert_none_is_founded = || {
+        fs::rename(dir.join("family"), dir.join("offline")).unwrap();
+        for command in [RUN, "relay-keys init b"] {
+            let command = format!("{command} --family-key family");
+            fail(dir, &command, 1, "other relays may be in its family");
+        }
+        fs::rename(dir.join("offline"), dir.join("family")).unwrap();
+    };
+    succeed(dir, "relay-keys init --family-key family c");
+    assert_none_is_founded();
+    // Release 0.6 left no such file.
+    fs::remove_file(dir.join("family.id")).unwrap();
+    succeed(dir, &format!("{RENEW} --family-key family c"));
+    assert_none_is_founded();
+}
