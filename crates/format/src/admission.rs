@@ -134,6 +134,11 @@ impl Crowding {
         }
     }
 
+    /// Whether more have been counted at an address than it has room for.
+    pub fn is_exceeded(&self, address: SocketAddr) -> bool {
+        (self.counts.get(&host(address))).is_some_and(|count| *count > self.limit(address))
+    }
+
     /// Whether two profiles' first addresses count against the same limit.
     pub fn same_host(a: &Profile, b: &Profile) -> bool {
         a.address().map(host) == b.address().map(host)

@@ -14,6 +14,7 @@ use crate::{
 /// The word that follows an entry's contact in the annex, if scanners gave it its weight.
 const MEASURED: &str = "measured";
 const GUEST: &str = "guest";
+const RESERVED: &str = "reserved";
 
 /// What a relay says of itself, and what the authorities say of it: its lines of the document and
 /// of the annex together.
@@ -110,12 +111,30 @@ impl Entry {
 
     /// Whether its address has no place for it, so that it is valid only while one of the holders is down.
     pub fn is_guest(&self) -> bool {
-        (self.annex_extension.as_str().split(' ')).any(|word| word == GUEST)
+        self.has_mark(GUEST)
     }
 
     /// Records that, after the further words that it has.
     pub fn mark_as_guest(&mut self) {
-        let text = format!("{} {GUEST}", self.annex_extension.as_str());
+        self.mark(GUEST);
+    }
+
+    /// Whether its second address isn't listed, but still has its place.
+    pub fn is_second_reserved(&self) -> bool {
+        self.has_mark(RESERVED)
+    }
+
+    /// Records that, after the further words that it has.
+    pub fn mark_second_as_reserved(&mut self) {
+        self.mark(RESERVED);
+    }
+
+    fn has_mark(&self, mark: &str) -> bool {
+        (self.annex_extension.as_str().split(' ')).any(|word| word == mark)
+    }
+
+    fn mark(&mut self, mark: &str) {
+        let text = format!("{} {mark}", self.annex_extension.as_str());
         self.annex_extension = text.parse().expect("a few words");
     }
 

@@ -21,14 +21,52 @@ const WIDE_CONFIRMATIONS: u32 = 4 * NARROW_CONFIRMATIONS;
 /// What an entry is to the limits on addresses.
 #[derive(Clone, Copy)]
 pub(crate) struct AddressClaim {
-    pub turn: Turn,
+    turn: Turn,
     /// Its second address isn't listed, and the votes say that it answers.
-    pub second_answers: bool,
+    second_answers: bool,
+    /// Its second address isn't listed, and keeps the place that it had.
+    is_reserved: bool,
+}
+
+impl AddressClaim {
+    /// The `verdict` is whether the second address answers, and the entry has taken it in.
+    pub fn of(
+        version: Version,
+        before: Option<&Entry>,
+        entry: &Entry,
+        verdict: Option<bool>,
+    ) -> Self {
+        // The two addresses are probed apart, so one failure beside `Running` may be the edge of an outage.
+        let fails_alone =
+            |before: &Entry| verdict == Some(false) && before.is_usable() && entry.is_usable();
+        let keeps = |before: &Entry| {
+            second(before).is_some_and(|it| Some(it) == second(entry))
+                && (before.second_confirmed || before.is_second_reserved() && !fails_alone(before))
+        };
+        Self {
+            turn: Turn::of(version, before, entry),
+            second_answers: verdict == Some(true) && !entry.second_confirmed,
+            is_reserved: version >= Version::V8
+                && !entry.second_confirmed
+                && wants_a_place(entry)
+                && before.is_some_and(keeps),
+        }
+    }
+
+    /// The first and second addresses at which an entry counts, if it does.
+    fn places(&self, version: Version, entry: &Entry) -> Option<[Option<SocketAddr>; 2]> {
+        let counts = match version >= Version::V8 {
+            true => wants_a_place(entry),
+            false => entry.is_usable(),
+        };
+        let second = second(entry).filter(|_| entry.second_confirmed || self.is_reserved);
+        counts.then(|| [entry.profile.address(), second])
+    }
 }
 
 /// The order in which entries get an address's places. Of equals, the lower id goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Turn {
+struct Turn {
     /// The parent gave it no place on this host.
     is_outsider: bool,
     /// The parent did not have it in use there.
@@ -38,7 +76,7 @@ pub(crate) struct Turn {
 }
 
 impl Turn {
-    pub fn of(version: Version, before: Option<&Entry>, entry: &Entry) -> Self {
+    fn of(version: Version, before: Option<&Entry>, entry: &Entry) -> Self {
         let stays = before.filter(|it| Crowding::same_host(&it.profile, &entry.profile));
         let was_idle = !stays.is_some_and(Entry::is_usable);
         let (is_outsider, since) = match version >= Version::V8 {
@@ -61,36 +99,80 @@ fn wants_a_place(entry: &Entry) -> bool {
     entry.flags.contains(Flags::VALID) && entry.profile.standing == Standing::Active
 }
 
+/// `empty` has the limits, and no entries.
 pub(crate) fn limit(
     version: Version,
     rules: &Rules,
-    mut crowding: Crowding,
+    empty: &Crowding,
     entries: &mut [Entry],
-    claims: &[AddressClaim],
+    claims: &mut [AddressClaim],
 ) {
-    let mut in_turn = Vec::from_iter(0..entries.len());
-    in_turn.sort_by_key(|index| claims[*index].turn);
-    let mut places = crowding.clone();
-    for index in in_turn {
-        let entry = &mut entries[index];
-        let has_no_place = version >= Version::V8
-            && wants_a_place(entry)
-            && places.add(entry.profile.address()).is_err();
-        if entry.is_usable() {
-            // Past the limit on an address, the newcomers lose `Valid`.
-            if crowding.add(entry.profile.address()).is_err() {
-                entry.flags -= Flags::VALID;
-            } else if entry.second_confirmed {
-                entry.second_confirmed = crowding.add(second(entry)).is_ok();
-            }
-        }
-        // It may use the place of one that is down. The mark keeps it from passing for the holder when that returns.
-        if has_no_place && wants_a_place(entry) {
-            entry.mark_as_guest();
-        }
+    let mut demand = count(version, empty, entries, claims);
+    let is_contested = |index: &usize| {
+        (claims[*index].places(version, &entries[*index])).is_some_and(|[first, second]| {
+            first.is_none_or(|it| demand.is_exceeded(it))
+                || second.map_or(entries[*index].second_confirmed, |it| {
+                    demand.is_exceeded(it)
+                })
+        })
+    };
+    let mut contested = Vec::from_iter((0..entries.len()).filter(is_contested));
+    contested.sort_by_key(|index| claims[*index].turn);
+    let (mut held, mut in_use) = (empty.clone(), empty.clone());
+    for index in &contested {
+        let (entry, claim) = (&mut entries[*index], &mut claims[*index]);
+        seat(version, (&mut held, &mut in_use), entry, claim);
     }
     if claims.iter().any(|claim| claim.second_answers) {
-        confirm(version, rules, crowding, entries, claims);
+        if !contested.is_empty() {
+            demand = count(version, empty, entries, claims);
+        }
+        confirm(version, rules, demand, entries, claims);
+    }
+    for (entry, claim) in entries.iter_mut().zip(claims) {
+        if claim.is_reserved && !entry.second_confirmed {
+            entry.mark_second_as_reserved();
+        }
+    }
+}
+
+fn count(
+    version: Version,
+    empty: &Crowding,
+    entries: &[Entry],
+    claims: &[AddressClaim],
+) -> Crowding {
+    let mut demand = empty.clone();
+    let places = (entries.iter().zip(claims)).filter_map(|(it, claim)| claim.places(version, it));
+    places.flatten().for_each(|address| demand.count(address));
+    demand
+}
+
+/// Gives an entry what those before it have left of the places that are `held`, and of those that are `in_use`.
+fn seat(
+    version: Version,
+    (held, in_use): (&mut Crowding, &mut Crowding),
+    entry: &mut Entry,
+    claim: &mut AddressClaim,
+) {
+    let first = entry.profile.address();
+    let is_guest = version >= Version::V8 && held.add(first).is_err();
+    // Past the limit on an address, the newcomers lose `Valid`.
+    if entry.is_usable() && in_use.add(first).is_err() {
+        entry.flags -= Flags::VALID;
+        claim.is_reserved = false;
+        return;
+    }
+    // It may use the place of one that is down. The mark keeps it from passing for the holder when that returns.
+    if is_guest {
+        entry.mark_as_guest();
+    }
+    if entry.second_confirmed || claim.is_reserved {
+        let is_used = entry.is_usable() && (entry.second_confirmed || claim.second_answers);
+        let has_place = (version < Version::V8 || held.add(second(entry)).is_ok())
+            && (!is_used || in_use.add(second(entry)).is_ok());
+        entry.second_confirmed &= has_place;
+        claim.is_reserved &= has_place;
     }
 }
 
@@ -125,7 +207,7 @@ fn confirm(
         let prefixes = Prefix::budgeted(address.ip());
         if entry.profile.prefixes().all(has_turn)
             && prefixes.iter().all(has_room)
-            && crowding.add(Some(address)).is_ok()
+            && (claim.is_reserved || crowding.add(Some(address)).is_ok())
         {
             entry.second_confirmed = true;
             footprint.add_second(prefixes);

@@ -10,7 +10,7 @@ use lanternway_format::{
 
 use crate::{
     Ballot, Opinion, Revisions, Version,
-    addresses::{self, AddressClaim, Turn},
+    addresses::{self, AddressClaim},
     budget::{
         cost::{self, Vocabulary},
         size::Size,
@@ -124,7 +124,7 @@ pub(crate) fn merge<'a>(
         entries.push(entry);
     }
     let crowding = Crowding::new(&Rules::after(network, Some(body)));
-    addresses::limit(version, &rules, crowding, &mut entries, &claims);
+    addresses::limit(version, &rules, &crowding, &mut entries, &mut claims);
     let dropped = entries.extract_if(.., |entry| {
         if entry.is_usable() {
             entry.listed_since = rules.aging_since(entry);
@@ -301,10 +301,7 @@ impl Merger<'_> {
 
         let verdict = continued.and_then(|(_, before)| self.second_answers(before, profile));
         entry.second_confirmed &= verdict != Some(false);
-        let claim = AddressClaim {
-            turn: Turn::of(self.version, parent.map(|(_, before)| before), entry),
-            second_answers: verdict == Some(true) && !entry.second_confirmed,
-        };
+        let claim = AddressClaim::of(self.version, parent.map(|it| it.1), entry, verdict);
         if self.version >= Version::V4 {
             let was = parent.is_some_and(|(_, before)| before.is_measured());
             let votes = self.opinions.iter().map(|opinion| opinion.measured);

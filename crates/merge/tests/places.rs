@@ -5,7 +5,7 @@ mod world;
 use std::ops::Range;
 
 use lanternway_format::{Entry, Height, SignedDescriptor, UnverifiedDocument, testing};
-use lanternway_merge::{Version, Vote};
+use lanternway_merge::{Opinion, Version, Vote};
 use world::{DOWN, UP, World, newcomer};
 
 const NEW: Range<usize> = 0..2;
@@ -139,4 +139,84 @@ fn older_relays_that_move_in_during_an_outage_give_the_places_back() {
     host.step(NEW, NEW);
     assert_eq!([0; 3].map(|_| host.step(NONE, NEW)), [[0, 1]; 3]);
     assert_eq!([0; 2].map(|_| host.step(NONE, ALL)), [[2, 3]; 2]);
+}
+
+/// A /64 with one place. Relay 0 has it for its second address, and relay 1 wants it.
+struct Subnet(World);
+
+/// Whether a relay's first and second addresses answer.
+type Answers = (bool, bool);
+const BOTH: Answers = (true, true);
+const NEITHER: Answers = (false, false);
+const FIRST: Answers = (true, false);
+
+impl Subnet {
+    fn new(version: Version, rival_has_ipv4: bool) -> Self {
+        let entry = |number: u32| {
+            let mut entry = testing::entry(number);
+            let profile = &mut entry.profile;
+            profile.ipv6 = format!("[2001:db8::{}]:1", number + 1).parse().ok();
+            profile.ipv4.take_if(|_| number == 1 && !rival_has_ipv4);
+            entry.second_confirmed = number == 0;
+            (entry.flags).set(lanternway_format::Flags::VALID, number == 0);
+            entry
+        };
+        let mut world = World::new([0, 1].map(entry));
+        let mut body = (**world.parent.unverified_body()).clone();
+        body.params.insert("max-per-ipv6-64".parse().unwrap(), 1);
+        (world.parent, world.only) = (UnverifiedDocument::new(body, Vec::new()), Some(version));
+        let mut subnet = Self(world);
+        assert_eq!(subnet.step(BOTH), [0]);
+        subnet
+    }
+
+    /// Those that clients are sent to in the /64, after a list for which relay 0 answers so.
+    fn step(&mut self, answers: Answers) -> Vec<u32> {
+        let number = |it: &Entry| u32::from(it.id() != testing::entry(0).id());
+        let opinion = |it| {
+            let (first, second) = if number(it) == 0 { answers } else { BOTH };
+            Opinion {
+                second_answers: Some(second),
+                ..if first { UP } else { DOWN }
+            }
+        };
+        let mut vote = self.0.vote(self.0.entries().iter().map(opinion).collect());
+        vote.settings.params = self.0.parent.unverified_body().params.clone();
+        let written = UnverifiedDocument::new(self.0.merge(&vec![vote; 9], &[]), Vec::new());
+        self.0.parent = UnverifiedDocument::parse(written.text(), &written.annex_text()).unwrap();
+        let is_there =
+            |it: &&Entry| it.is_usable() && (it.second_confirmed || it.profile.ipv4.is_none());
+        (self.0.entries().iter().filter(is_there).map(number)).collect()
+    }
+}
+
+#[test]
+fn a_second_address_keeps_its_place_while_its_relay_is_down() {
+    // The two addresses are probed apart, so either may be first to fail, and to answer again.
+    let edges = [NEITHER, FIRST, (false, true)];
+    for (version, user) in [(Version::V7, 1), (Version::NEWEST, 0)] {
+        for (going, returning) in edges.into_iter().flat_map(|it| edges.map(|to| (it, to))) {
+            for rival_has_ipv4 in [true, false] {
+                let mut subnet = Subnet::new(version, rival_has_ipv4);
+                for answers in [going, NEITHER, NEITHER, NEITHER, returning] {
+                    assert!(subnet.step(answers).len() <= 1);
+                }
+                assert_eq!([0; 2].map(|_| subnet.step(BOTH)), [[user]; 2]);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_relay_with_no_other_address_uses_that_place_meanwhile() {
+    assert_eq!(Subnet::new(Version::NEWEST, false).step(NEITHER), [1]);
+}
+
+#[test]
+fn a_second_address_that_fails_twice_while_its_relay_runs_gives_up_its_place() {
+    for rival_has_ipv4 in [true, false] {
+        let mut subnet = Subnet::new(Version::NEWEST, rival_has_ipv4);
+        subnet.step(FIRST);
+        assert_eq!([FIRST, BOTH].map(|it| subnet.step(it)), [[1]; 2]);
+    }
 }

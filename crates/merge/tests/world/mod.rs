@@ -233,6 +233,10 @@ fn as_version_6(mut body: Body) -> Body {
 fn as_version_7(mut body: Body) -> Body {
     body.merge_version = 7;
     (body.unknown_annex_lines).retain(|line| !line.starts_with("voiding "));
+    for entry in &mut body.entries {
+        let words = entry.annex_extension.as_str().replace(" reserved", "");
+        entry.annex_extension = words.parse().unwrap();
+    }
     body.commit_to_parts();
     body
 }
