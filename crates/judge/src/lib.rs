@@ -11,6 +11,7 @@ mod policy;
 pub mod prober;
 mod rules;
 mod standing;
+mod tenants;
 #[cfg(test)]
 mod tests;
 mod weights;
@@ -38,6 +39,7 @@ use past::Past;
 pub use policy::Policy;
 pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Merits, Thresholds};
 use standing::Standings;
+use tenants::Tenants;
 pub use weights::earned;
 
 use crate::prober::{MIN_SUSPICIOUS_FAILURES, Question, sweep_time};
@@ -206,6 +208,7 @@ impl lanternway_protocol::Judge for Judge {
         history.record(period, seen);
         // A relay that disowns an onion key is up, but clients can't use it with that key.
         let findings = &self.knowledge.findings;
+        let tenants = Tenants::of(list.as_deref(), &policy, &rules);
         let case = |(index, subject): (usize, &'_ Subject<'_>)| Case {
             subject: &subjects[index],
             running: running[index].map(|up| up && !findings.has_disowned(subject.profile)),
@@ -213,10 +216,12 @@ impl lanternway_protocol::Judge for Judge {
             own_figure: history.own_figure_of(subject.profile, subject.listed),
             measurement: (self.standings).measurement(&subject.profile.identity, &policy, now.wall),
             was_measured: (subject.listed.filter(|_| shows_measured)).map(Entry::is_measured),
-            past: (subject.listed).map_or_else(
-                || Past::of(list.as_deref(), subject.profile, &rules),
-                |entry| Past::of_entry(entry, &rules),
-            ),
+            past: (subject.listed)
+                .map_or_else(
+                    || Past::of(list.as_deref(), subject.profile, &rules),
+                    |entry| Past::of_entry(entry, &rules),
+                )
+                .beside(subject.listed, &tenants),
             is_exit: is_exit(&subject.profile.policy),
             age: rules.age(
                 subject
@@ -296,8 +301,10 @@ impl lanternway_protocol::Judge for Judge {
     }
 
     fn rejects(&mut self, profile: &Profile) -> bool {
+        // Tenants matter only to those that have no sanction, and finding them takes a walk through the list.
+        let past = self.knowledge.past(profile);
         matches!(
-            self.knowledge.naming(Flags::VALID, profile),
+            past.naming(&self.knowledge.policy.borrow(), Flags::VALID, profile),
             Some(Naming::Now | Naming::Earlier(_))
         )
     }

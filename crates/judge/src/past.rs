@@ -3,10 +3,10 @@
 use lanternway_format::{Body, Entry, Flags, Hit, Profile, Selectors, admission::params::Rules};
 use lanternway_merge::sanctions;
 
-use crate::{Pattern, Patterns, Policy};
+use crate::{Pattern, Patterns, Policy, tenants::Tenants};
 
 /// For how many documents a hit on an address waits for a sanction. Operators take days to agree, and one who names
-/// the address much later means its next tenant. A tenant can't be what ends it, since the relay could plant one.
+/// the address much later means its next tenant, even if that was never listed.
 const DOCUMENTS_TO_AGREE: u64 = 168;
 
 /// What the newest document holds against an identity. An authority keeps none of it itself, so it judges
@@ -19,6 +19,8 @@ pub struct Past {
     hits: Vec<Selectors>,
     /// Those of them that have waited too long for a sanction.
     lapsed: Vec<Selectors>,
+    /// The ranges of those that have got a new tenant before any sanction.
+    let_again: Vec<(Selectors, Pattern)>,
     /// What it is listed with.
     listed: Option<Selectors>,
 }
@@ -62,9 +64,18 @@ impl Past {
                 .filter(has_lapsed)
                 .map(|hit| hit.selectors)
                 .collect(),
+            let_again: Vec::new(),
             hits: entry.hits().map(|hit| hit.selectors).collect(),
             listed: Some(Selectors::of(&entry.profile)),
         }
+    }
+
+    /// The same, but a pattern that names a later tenant of its range is taken to mean that one.
+    pub fn beside(mut self, entry: Option<&Entry>, tenants: &Tenants<'_>) -> Self {
+        if let Some(entry) = entry.filter(|_| self.has_hits() && self.imposed.is_empty()) {
+            self.let_again = tenants.after(entry);
+        }
+        self
     }
 
     /// Whether any pattern has hit it. The merge forgets that once nobody but liars can want a sanction for it.
@@ -87,6 +98,7 @@ impl Past {
             let stays_marked = (sanction, self.imposed) == (Flags::VALID, Flags::BAD_EXIT)
                 && hit.family.is_some_and(|it| policy.bad_exits.have_id(it));
             matches!(pattern, Pattern::Range(_)) && (stays_marked || self.lapsed.contains(hit))
+                || self.let_again.contains(&(*hit, *pattern))
         };
         let by_hit = (self.hits.iter())
             .find_map(|hit| list.matching(*hit).find(|it| !is_a_tenants(hit, it)));

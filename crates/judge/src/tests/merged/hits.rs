@@ -300,34 +300,67 @@ async fn a_relay_that_moves_while_operators_come_to_agree_is_sanctioned() {
     }
 }
 
-/// Three operators name a relay's address, and it moves. So many documents later, two more name the next tenant.
-async fn is_spared_by_the_next_tenants_sanction(documents: u64) -> bool {
-    let mut chain = Chain::new([]);
-    chain.round(&[chain.arrival(RELAY, into_range)]).await;
-    name(&chain, 6..9, Flags::VALID, &[RANGE]);
-    chain.change(shed_all).await;
-    chain.round(&[chain.arrival(RELAY + 1, into_range)]).await;
-    chain.rounds(documents).await;
-    name(&chain, 4..9, Flags::VALID, &[RANGE]);
-    chain.round(&[]).await;
-    assert!(!is_good(chain.entry(RELAY + 1)));
-    is_good(chain.entry(RELAY))
+impl Chain {
+    /// Three operators name the range of a relay and its `neighbours`, and the relay moves.
+    async fn after_a_move(sanction: Flags, neighbours: &[Edit]) -> Self {
+        let mut chain = Self::new([]);
+        for (number, edit) in (RELAY + 2..).zip(neighbours) {
+            chain.round(&[chain.arrival(number, *edit)]).await;
+        }
+        chain.round(&[chain.arrival(RELAY, into_range)]).await;
+        name(&chain, 6..9, sanction, &[RANGE]);
+        chain.change(shed_all).await;
+        chain
+    }
+
+    /// Whether the relay is spared when two more name the range.
+    async fn is_spared(&mut self, sanction: Flags) -> bool {
+        name(self, 4..9, sanction, &[RANGE]);
+        self.round(&[]).await;
+        is_good(self.entry(RELAY))
+    }
+}
+
+fn next_door(descriptor: &mut Descriptor) {
+    descriptor.profile.ipv4 = "127.222.9.1:1".parse().ok();
 }
 
 #[tokio::test(start_paused = true)]
 async fn operators_have_a_week_to_agree_on_an_address_that_a_relay_has_left() {
-    assert!(!is_spared_by_the_next_tenants_sanction(166).await);
-    assert!(is_spared_by_the_next_tenants_sanction(167).await);
+    for (documents, is_spared) in [(167, false), (168, true)] {
+        let mut chain = Chain::after_a_move(Flags::VALID, &[]).await;
+        chain.rounds(documents).await;
+        assert_eq!(chain.is_spared(Flags::VALID).await, is_spared);
+    }
 }
 
-/// A known issue. The tenant may as well be a throwaway key that the relay has left behind.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "sanctioned with the tenant")]
 async fn a_relay_is_spared_by_a_sanction_of_the_next_days_tenant() {
-    assert!(
-        is_spared_by_the_next_tenants_sanction(24).await,
-        "sanctioned with the tenant"
-    );
+    for (sanction, place) in SANCTIONS
+        .into_iter()
+        .flat_map(|it| [(it, into_range as Edit), (it, next_door)])
+    {
+        // Six votes are too few to clear a hit.
+        for (documents, voters) in [(0, ALL), (24, ALL), (24, 3..9)] {
+            let mut chain = Chain::after_a_move(sanction, &[]).await;
+            chain.round(&[chain.arrival(RELAY + 1, place)]).await;
+            chain.voters = voters;
+            chain.rounds(documents).await;
+            chain.voters = ALL;
+            assert!(chain.is_spared(sanction).await);
+            assert!(!is_good(chain.entry(RELAY + 1)));
+            // The tenant is dropped in the end.
+            chain.rounds(Entry::IDLE_DOCUMENTS + 2).await;
+            assert!(is_good(chain.entry(RELAY)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_neighbour_that_was_named_with_it_is_no_tenant() {
+    let mut chain = Chain::after_a_move(Flags::VALID, &[next_door]).await;
+    chain.rounds(24).await;
+    assert!(!chain.is_spared(Flags::VALID).await);
 }
 
 /// The next tenant's sanction must not reach it.
