@@ -11,3 +11,5 @@ Release 0.6 listed this as a known issue.
 **Test.** `a_reply_that_the_kernel_sends_again_is_counted_again`.
 
 **Cost.** One more system call for each read and write, only with a cap. Its time was not measured.
+
+**Why the rest has no fix.** A cache that has spent its cap closes its port, and can do no more. A flood still crosses the provider's meter, and the kernel still answers it, as it would if the program had exited. So even a perfect count would keep no allowance, and only a firewall before that meter can. `packets_that_never_reach_the_program_are_counted` is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `a_proof_needs_both_signatures_and_outlasts_its_key_but_a_revoked_key_makes_no_new_one`, `a_proof_by_a_key_that_is_revoked_by_now_convicts_only_if_somebody_honest_took_it_in_time`, and three rows of the audits' table.
 
 **Cost.** `audit proof FILE` needs a server. A liar that revokes its key before any authority has the proof escapes.
+
+**Why that has no fix.** A liar signs two claims, revokes its key, and the proof turns up afterwards. Or an honest authority revokes a stolen key, and the thief then signs the same two claims. Signatures are deterministic and undated, so the bytes, the lists and all that honest parties have seen are the same. Two liars can say that they held the proof earlier, so it takes three. Any rule that convicts in the first case convicts in the second. `a_liar_that_revokes_its_key_before_three_hold_the_proof_is_convicted` is expected to fail.

@@ -12,3 +12,5 @@ Telling them apart takes the log's leaves. A request for one shows a server how 
 **No fix for the archive.** A lying cache can answer the archive as an honest one does, and show the twin only to its victim. An honest cache that replaced a twin keeps it, and reports it on its own page.
 
 **Test.** `a_victim_learns_of_a_split_that_the_servers_no_longer_keep` is expected to fail.
+
+**Why a late snapshot can't tell.** Take two chains that differ only in which twin is the true one. A client that holds one twin gets a late snapshot of either chain. The two differ in digests of the history, which it can't compute without the lists between. So it must ask about its own period, which marks it, or all clients must be sent the digests of every period, without end. Sending those of some recent periods only moves the limit. This was reasoned, and not built.

@@ -268,30 +268,41 @@ fn a_proof_is_shown_though_only_one_holds_it_and_the_accused_names_a_replaced_ha
     assert_eq!(audit["unanswered"], serde_json::json!(["authority8"]));
 }
 
-#[test]
-fn a_proof_by_a_key_that_is_revoked_by_now_convicts_only_if_somebody_honest_took_it_in_time() {
+/// Authority 0 has revoked the key of a proof against it, which so many others hold.
+fn after_a_revocation(holders: usize) -> Nine {
     let (nine, serial) = (Nine::new(), 2);
     let proof = nine.two_votes(0);
-    let hold = |holders: usize| {
-        for seat in 0..9 {
-            let listed = Proof::of(&nine.net.trust(), &proof).filter(|_| seat >= 9 - holders);
-            nine.tell(seat, &[], 0, |it| it.proofs.extend(listed));
-            let path = format!("{}{}", wire::PROOF_PREFIX, Digest::of_value(&proof));
-            nine.servers[seat].serve(&path, binary::seal(&proof));
-        }
-    };
     nine.publish(|body| {
         body.keys[0].certificate =
             testing::signer(&nine.net.identities[0], serial, serial).certificate;
         (body.keys[0].revoked_below, body.keys[0].revoked_since) = (serial, body.height);
     });
-    hold(2);
+    for seat in 0..9 {
+        let listed = Proof::of(&nine.net.trust(), &proof).filter(|_| seat >= 9 - holders);
+        nine.tell(seat, &[], 0, |it| it.proofs.extend(listed));
+        let path = format!("{}{}", wire::PROOF_PREFIX, Digest::of_value(&proof));
+        nine.servers[seat].serve(&path, binary::seal(&proof));
+    }
+    nine
+}
+
+#[test]
+fn a_proof_by_a_key_that_is_revoked_by_now_convicts_only_if_somebody_honest_took_it_in_time() {
+    let nine = after_a_revocation(2);
     let audit = succeed(nine.folder.path(), PROOFS);
     assert_eq!(audit["proofs"], serde_json::json!([]));
     assert!(audit["faults"][1].as_str().unwrap().contains("revoked"));
     assert!(!nine.status().contains("authority0 signed"));
-    hold(3);
+    let nine = after_a_revocation(3);
     failed(nine.folder.path(), PROOFS, "authority0 signed conflicting");
+}
+
+/// A known limit. A thief of the revoked key can make the same bytes, and two liars can say that they hold them.
+#[test]
+#[should_panic(expected = "the liar goes free")]
+fn a_liar_that_revokes_its_key_before_three_hold_the_proof_is_convicted() {
+    let status = after_a_revocation(2).status();
+    assert!(status.contains("authority0 signed"), "the liar goes free");
 }
 
 #[test]

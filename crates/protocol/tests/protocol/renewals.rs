@@ -428,3 +428,14 @@ fn a_late_upload_is_renewed_though_the_one_before_it_has_the_same_date() {
     rig.pass(13);
     assert!(renews(&mut rig, &late));
 }
+
+/// A known limit. The last holder of an acknowledged upload sends the very same request.
+#[test]
+#[should_panic(expected = "the liar has it listed")]
+fn a_liar_can_not_have_a_retirement_renewed_that_nobody_has_stamped() {
+    let mut rig = Rig::with(|body| list(body, [0, 1]));
+    move_to_version_7(&mut rig);
+    let kept = with_standing(&rig, 1, Standing::Retired);
+    rig.pass(2 * IDLE);
+    assert!(!renews(&mut rig, &kept), "the liar has it listed");
+}

@@ -41,3 +41,18 @@ async fn a_reply_that_the_kernel_sends_again_is_counted_again() {
     })
     .await;
 }
+
+/// A known limit. The kernel answers for a port that is closed, as that of a cache is once it has spent its cap.
+#[tokio::test]
+#[should_panic(expected = "the packets go uncounted")]
+async fn packets_that_never_reach_the_program_are_counted() {
+    let (test, folder) = (network_at(1, |_| {}), tempfile::tempdir().unwrap());
+    let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
+    let server = Server::bind(free_address(), archive, Limits::default()).unwrap();
+    let (address, meter) = (server.local_addr(), Meter::default());
+    drop(server.with_meter(meter.clone()));
+    for _ in 0..100 {
+        let _ = TcpStream::connect(address).await;
+    }
+    assert_ne!(meter.take_bytes(), 0, "the packets go uncounted");
+}
