@@ -92,8 +92,7 @@ impl Client {
         observe: &mut impl FnMut(Result<Refresh, RefreshError>),
     ) -> Infallible {
         let schedule = *self.schedule();
-        let clock = self.0.settings.clock.clone();
-        let (mut retries, mut watches) = (None, Watches::new(move || clock.machine_time()));
+        let (mut retries, mut watches) = (None, self.watches());
         let (mut cut_off_since, mut disputed) = (None, None);
         loop {
             self.reconsider_time().await;
@@ -104,6 +103,7 @@ impl Client {
             }
             disputed = self.disputed_expiry();
             if retries.is_none() && disputed.is_none() {
+                watches.clear();
                 self.wait_for_fetch_ahead().await;
                 self.reopen_if_due();
                 // A doubt has cut the wait short.
@@ -124,6 +124,7 @@ impl Client {
             }
             let top = schedule.valid_after(attempt.wanted);
             if is_split && self.now() < top {
+                watches.clear();
                 // Only then has every server the wanted list as a snapshot.
                 self.sleep_unless_in_doubt(top + schedule.skew()).await;
                 retries = None;

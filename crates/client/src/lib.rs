@@ -57,6 +57,7 @@ mod store;
 mod target;
 mod time;
 mod waiting;
+mod watching;
 mod wishes;
 
 use lanternway_download::random;

@@ -1,13 +1,42 @@
-//! Sending one datagram, and what its failure says of the server.
+//! Reaching a server at either of its addresses, and what a failure says of it.
 
 use std::{
     io,
     task::{Context, Waker},
+    time::Duration,
 };
 
-use lanternway_net::{Datagrams, http::HttpError};
+use lanternway_net::{Datagrams, Endpoint, Stream, Transport, http::HttpError, race};
 
-use crate::Offence;
+use crate::{Offence, Policy, Server};
+
+/// The second address is tried once the first has had its `patience`.
+pub(crate) async fn connect(
+    transport: &dyn Transport,
+    server: &Server,
+    patience: Duration,
+) -> Result<Box<dyn Stream>, Offence> {
+    let endpoints: Vec<_> = endpoints(server).collect();
+    let attempts = (0..endpoints.len()).map(|index| transport.connect(&endpoints[index]));
+    race::first(attempts, patience).await.map_err(unreachable)
+}
+
+pub(crate) async fn open(
+    transport: &dyn Transport,
+    server: &Server,
+) -> Result<Box<dyn Datagrams>, Offence> {
+    let mut sockets = Vec::new();
+    for endpoint in endpoints(server) {
+        sockets.push(transport.datagrams(&endpoint).await);
+    }
+    // The next address is tried only after the full patience, which is longer than the delay between one
+    // name's addresses. Otherwise a distant client would ask at both, and be sent every reply twice.
+    race::datagrams(sockets, Policy::DIRECT.patience).map_err(unreachable)
+}
+
+fn endpoints(server: &Server) -> impl Iterator<Item = Endpoint> {
+    std::iter::once(server.endpoint.clone()).chain(server.second.map(Endpoint::from))
+}
 
 pub(crate) async fn send(socket: &dyn Datagrams, datagram: &[u8]) -> Result<(), Offence> {
     socket.send(datagram).await.map(drop).map_err(unreachable)

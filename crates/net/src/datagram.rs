@@ -29,7 +29,10 @@ pub const MAX_PARTS: u8 = 5;
 pub const MAX_LINE_WAIT: Duration = Duration::from_secs(30);
 /// The longest that a proved address waits without having [joined](Exchange::join) a line.
 pub const MAX_PROVED_WAIT: Duration = Duration::from_secs(2);
-/// The longest that a server keeps a [watch](Exchange::watch).
+/// The longest that a client relies on one [watch](Exchange::watch), or on one request that is held in its place. Some
+/// routers forget a port or a connection that has been idle for 30 s.
+pub const WATCH_TERM: Duration = Duration::from_secs(25);
+/// The longest that a server keeps a watch. Clients of release 0.6 rely on one for so long.
 pub const WATCH_LEASE: Duration = Duration::from_secs(60);
 /// How many times its own length a datagram from an unproved address may earn.
 pub const AMPLIFICATION: usize = 3;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use http::{HeaderMap, HeaderName};
+use http::{HeaderMap, HeaderName, StatusCode};
 use lanternway_format::{Digest, Form, Height, PublicKey};
 
 /// The document in use as text; with `/N`, that of period N.
@@ -33,7 +33,12 @@ pub const PERIOD_QUERY: &str = "period=";
 pub const BUSY: &str = "busy";
 /// Where a [sealed question](crate::seal::Question) is posted.
 pub const SEALED_PATH: &str = "/v1/sealed";
-/// The content type of a 400 from there, whose body is an [`Introduction`](lanternway_format::Introduction).
+/// Where such a question is posted to be held, for up to a [term](crate::datagram::WATCH_TERM). The reply is
+/// [`CALL`] once the question has another answer than "nothing newer", and otherwise 204.
+pub const WATCH_PATH: &str = "/v1/watch";
+/// Tells a client whose request was held to ask now. No portal's page has this status.
+pub const CALL: StatusCode = StatusCode::ACCEPTED;
+/// The content type of a 400 to a sealed question, whose body is an [`Introduction`](lanternway_format::Introduction).
 pub const INTRODUCTION_TYPE: &str = "application/x-lanternway-introduction";
 /// The [outline](crate::seal::Outline) of the snapshot in use, for a client that has no key to seal to.
 pub const OUTLINE_PATH: &str = "/v1/outline";

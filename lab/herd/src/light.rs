@@ -29,10 +29,11 @@ pub(crate) async fn run(
     effort: &mut Effort,
 ) -> Ending {
     let (schedule, policy) = (library.network.schedule(), assignment.policy());
-    let path = Metered(assignment.path.clone(), effort.meter.clone());
+    let path = Arc::new(Metered(assignment.path.clone(), effort.meter.clone()));
     let mut rng = SmallRng::seed_from_u64(assignment.visit.seed);
     // It never sleeps.
-    let (mut retries, mut watches) = (Retries::default(), Watches::new(Default::default));
+    let mut watches = Watches::new(path.clone(), Default::default);
+    let mut retries = Retries::default();
     let mut comparer = Comparer {
         library,
         base: assignment.held.clone(),
@@ -64,7 +65,7 @@ pub(crate) async fn run(
         };
         let start = Instant::now();
         // Boxed, so that a client which waits for its next poll takes little memory.
-        let report = Box::pin(download::run(job, guards, &path, &mut comparer)).await;
+        let report = Box::pin(download::run(job, guards, &*path, &mut comparer)).await;
         effort.add(&report);
         if let Some(update) = comparer
             .update

@@ -12,6 +12,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until};
 
 use self::Conduct::*;
+use crate::late_lists::ROUTERS_MEMORY;
 use crate::mock::address;
 use crate::scripted::*;
 use crate::world::PERIOD;
@@ -39,6 +40,8 @@ enum Conduct {
     /// The same, but its line forms between each offer and the join.
     Filling(u64),
     Silent,
+    /// Restarts 26 s before the list comes, and forgets its watches.
+    Restarting,
 }
 
 /// Guards 0 to 3, and fallbacks.
@@ -143,7 +146,11 @@ impl Socket {
                 match conduct {
                     Mute => return,
                     _ if has_list || conduct == Calling => return self.reply(now, call),
+                    _ if servers.published - now > ROUTERS_MEMORY => {}
                     Honest => self.reply(servers.published, call),
+                    Restarting if now + 26 * SECOND > servers.published => {
+                        self.reply(servers.published, call)
+                    }
                     _ => {}
                 }
                 self.reply(now, datagram::placed(question_id(question), Duration::ZERO));
@@ -384,4 +391,31 @@ async fn a_long_line_at_the_only_fallback_is_waited_out_if_no_guard_has_the_list
 async fn a_false_line_at_a_guard_keeps_no_client_from_the_others() {
     let delay = wait_at([Swamped(30), Lulling, Mute, Mute]).await.delay;
     assert!(delay < 4 * POLL + SECOND, "{delay:?}");
+}
+
+/// Polls are then 90 s apart.
+#[tokio::test(start_paused = true)]
+async fn with_hourly_periods_watches_outlast_routers_and_guards_that_forget_them() {
+    let stage = Stage::new(HOUR, FALLBACK..FALLBACK + 4);
+    let caches = [0, 1, 2, 3].map(|number| cache(number, true));
+    let [old, new] = [100, 101].map(|period| stage.list(period, &caches, 0..9));
+    for guards in [
+        [Honest; 4],
+        [Restarting; 4],
+        [Lulling, Lossy, Dying, Honest],
+    ] {
+        for late_s in (600..690).step_by(9) {
+            let stage = stage.anew();
+            let published = stage.top_of(101) + late_s * SECOND;
+            let servers = Servers::new(&stage, guards, Lulling, &old, &new, published);
+            let client = stage.client().transport(Wires(servers.clone()));
+            let client = client.holding(old.clone()).build().unwrap();
+            tokio::select! {
+                never = client.clone().follow() => match never {},
+                _ = client.directory_after(Some(Period(100))) => {}
+            }
+            let delay = servers.published.elapsed();
+            assert!(delay < SECOND / 2, "{guards:?}: {delay:?}");
+        }
+    }
 }

@@ -4,16 +4,14 @@ use std::time::Duration;
 
 use lanternway_net::datagram::Exchange;
 use lanternway_net::seal::{AnswerKind, Ask, SealError};
-use lanternway_net::{Datagrams, Transport, race};
 
 use super::asker::Asker;
 use super::carrier::{Carrier, Pull, Route};
 use super::{Order, Orders};
-use crate::{Offence, Policy, Server};
 use crate::{
-    Watches,
+    Offence, Watches,
     machine::{Event, Subject},
-    sending::unreachable,
+    sending::open,
 };
 
 /// Asks a question. If that describes a long body, the link goes on to carry it.
@@ -27,8 +25,8 @@ pub(super) async fn exchange(
     let (transport, server, outbox) = (route.transport, &route.server, route.outbox);
     let key = server.key.ok_or(SealError::WeakKey)?;
     let question = transport.agree(&key)?.seal(&ask);
-    let (socket, exchange) = match watches.and_then(|it| it.take(&server.endpoint)) {
-        Some(call) => (call.socket, Exchange::proved(question, call.token)),
+    let (socket, exchange) = match watches.and_then(|it| it.take_call(&server.endpoint)?) {
+        Some(proof) => (proof.socket, Exchange::proved(question, proof.token)),
         None => (
             open(transport, server).await?.into(),
             Exchange::new(question),
@@ -81,7 +79,7 @@ pub(super) async fn exchange(
         }
         kind => {
             if let (Some(watches), AnswerKind::Unchanged { .. }) = (watches, kind) {
-                watches.add(&server.endpoint, socket.clone(), asker.exchange().clone());
+                watches.add(server, ask, socket.clone(), asker.exchange().clone());
             }
             outbox.tell_sealed(answer);
             outbox.tell_body(body, wire_bytes);
@@ -102,14 +100,4 @@ pub(super) async fn pull(
     let socket = open(route.transport, &route.server).await.ok();
     let pull = socket.map(|it| Pull::new(it.into(), route.outbox));
     Carrier::new(route, subject, pull).run(orders).await
-}
-
-async fn open(transport: &dyn Transport, server: &Server) -> Result<Box<dyn Datagrams>, Offence> {
-    let mut sockets = Vec::new();
-    for endpoint in super::endpoints(server) {
-        sockets.push(transport.datagrams(&endpoint).await);
-    }
-    // The next address is tried only after the full patience, which is longer than the delay between one
-    // name's addresses. Otherwise a distant client would ask at both, and be sent every reply twice.
-    race::datagrams(sockets, Policy::DIRECT.patience).map_err(unreachable)
 }

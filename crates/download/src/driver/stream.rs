@@ -18,11 +18,15 @@ use tokio::io::AsyncReadExt;
 
 use super::carrier::{Carrier, Flow, Route, connect, post};
 use super::{Order, Orders, Outbox, plain, portal};
-use crate::Offence;
 use crate::machine::{Answer, Event, Request, Subject};
+use crate::{Offence, Watches};
 
 /// If the reply describes a long body, the link goes on to carry it.
-pub(super) async fn exchange(mut route: Route<'_>, mut orders: Orders) -> Result<(), Offence> {
+pub(super) async fn exchange(
+    mut route: Route<'_>,
+    watches: Option<&Watches>,
+    mut orders: Orders,
+) -> Result<(), Offence> {
     let mut stream = open(&route).await?;
     let request = tokio::select! {
         biased;
@@ -31,14 +35,14 @@ pub(super) async fn exchange(mut route: Route<'_>, mut orders: Orders) -> Result
         _ = stream.read_u8() => return Err(HttpError::Connect(io::ErrorKind::ConnectionAborted.into()).into()),
     };
     // Boxed, as most spare connections never come this far.
-    let mut asked = Box::pin(ask(stream, &route, request.clone())).await;
+    let mut asked = Box::pin(ask(stream, &route, watches, request.clone())).await;
     // There only a request shows whether an address can be reached.
     if cfg!(target_family = "wasm")
         && matches!(asked, Err(Offence::Http(HttpError::Connect(_))))
         && let Some(second) = route.server.second.take()
     {
         route.server.endpoint = second.into();
-        asked = Box::pin(ask(open(&route).await?, &route, request)).await;
+        asked = Box::pin(ask(open(&route).await?, &route, watches, request)).await;
     }
     match asked? {
         Some(carrier) => Box::pin(carrier.run(orders)).await,
@@ -49,14 +53,17 @@ pub(super) async fn exchange(mut route: Route<'_>, mut orders: Orders) -> Result
 async fn ask<'a>(
     stream: Box<dyn Stream>,
     route: &Route<'a>,
+    watches: Option<&Watches>,
     request: Request,
 ) -> Result<Option<Carrier<'a>>, Offence> {
     let (server, outbox) = (&route.server.endpoint, route.outbox);
     let held = match request {
         Request::Sealed(held, key) => {
-            return sealed(stream, route, held, key, Extent::ALL).await;
+            return sealed(stream, route, watches, held, key, Extent::ALL).await;
         }
-        Request::SealedOutline(held, key) => return sealed(stream, route, held, key, 0..0).await,
+        Request::SealedOutline(held, key) => {
+            return sealed(stream, route, watches, held, key, 0..0).await;
+        }
         Request::Plain(held) => Some(held),
         Request::Outline => None,
     };
@@ -77,6 +84,7 @@ async fn open(route: &Route<'_>) -> Result<Box<dyn Stream>, Offence> {
 async fn sealed<'a>(
     stream: Box<dyn Stream>,
     route: &Route<'a>,
+    watches: Option<&Watches>,
     held: u64,
     key: PublicKey,
     range: Range<u32>,
@@ -86,7 +94,9 @@ async fn sealed<'a>(
     let (question, sent) = (route.transport.agree(&key)?.seal(&ask), Instant::now());
     // One busy server may merely be popular. After that, a place in a line beats another handshake.
     let was_refused = &outbox.mailbox.stream_was_refused;
-    let request = post(&question, was_refused.load(Relaxed));
+    // So it does at a server that has called, since that calls no more than it can soon serve.
+    let is_called = (watches.and_then(|it| it.take_call(&route.server.endpoint))).is_some();
+    let request = post(&question, is_called || was_refused.load(Relaxed));
     // Even if ranges may follow. The path would otherwise see that a question names no period.
     sealed.send_last(request);
     let reply = sealed.head().await?;
@@ -127,6 +137,9 @@ async fn sealed<'a>(
             break answer.clone();
         }
     };
+    if let (Some(watches), AnswerKind::Unchanged { .. }) = (watches, &answer.kind) {
+        watches.add_held(&route.server, ask);
+    }
     let subject = match &answer.kind {
         AnswerKind::Outline(outline) => Subject::Snapshot {
             period: outline.period,

@@ -17,6 +17,7 @@ use lanternway_net::seal::SealingKey;
 use tokio::time::Instant;
 
 use super::downloads::Downloads;
+use super::held::Arrivals;
 use super::port::{Batch, DatagramPort, Peer};
 use super::pulls::Pulls;
 use super::questions::{Kind, Questions, Request};
@@ -36,12 +37,13 @@ pub(super) async fn serve(
     port: &Arc<DatagramPort>,
     downloads: &Downloads,
     key: &Arc<SealingKey>,
+    held: &Arrivals,
 ) -> Infallible {
     crate::restarted("the service of datagrams", || {
         // This panics if the last panic left the scheduler half changed. Nothing could be served
         // then, so the process must end.
         downloads.uplink.has_turn();
-        serve_until_a_panic(port, downloads, key)
+        serve_until_a_panic(port, downloads, key, held)
     })
     .await
 }
@@ -50,13 +52,14 @@ async fn serve_until_a_panic(
     port: &Arc<DatagramPort>,
     downloads: &Downloads,
     key: &Arc<SealingKey>,
+    held: &Arrivals,
 ) -> Infallible {
     let (pulls, seats, uplink) = (
         &Pulls::new(port, downloads),
         &Seats::default(),
         &downloads.uplink,
     );
-    let watchers_seats = &Seats::default();
+    let watchers_seats = &[Seats::default(), Seats::new(held.room)];
     let questions = Questions::new(port, pulls, downloads, key, seats, watchers_seats);
     let datagrams = Datagrams {
         pulls,
@@ -67,7 +70,13 @@ async fn serve_until_a_panic(
     let (mut batch, mut line) = (Batch::new(), FuturesUnordered::new());
     let (mut flights, mut transfers) = (FuturesUnordered::new(), FuturesUnordered::new());
     let mut watches = FuturesUnordered::new();
-    watches.push(datagrams.questions.call_watchers().map(drop).left_future());
+    watches.push(
+        datagrams
+            .questions
+            .call_watchers(held)
+            .map(drop)
+            .left_future(),
+    );
     loop {
         let has_read = !uplink.owes_slice()
             && tokio::select! {

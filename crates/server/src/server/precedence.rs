@@ -20,7 +20,7 @@ pub(super) fn of_head(request: &http::Uri, party: Party) -> Class {
         // Only followers and checkers ask this, and a cache that isn't listed yet is unknown to us.
         Some(Download::Next { .. }) => false,
         Some(_) => true,
-        None => request.path() == wire::SEALED_PATH,
+        None => [wire::SEALED_PATH, wire::WATCH_PATH].contains(&request.path()),
     };
     match is_for_client && !is_server(party) {
         true => Class::Notice,

@@ -12,8 +12,7 @@ const UNPROVED_WEIGHT: usize = 8;
 
 /// A wide range may take a seat while it has fewer than are free. So one has half at most, `n` leave
 /// a part in `n + 1`, and the range that has the fewest is the last to be refused.
-#[derive(Default)]
-pub(super) struct Seats(Mutex<Taken>);
+pub(super) struct Seats(Mutex<Taken>, usize);
 
 #[derive(Default)]
 struct Taken {
@@ -24,7 +23,17 @@ struct Taken {
 /// Dropping it frees it.
 pub(super) struct Seat<'a>(&'a Seats, Range);
 
+impl Default for Seats {
+    fn default() -> Self {
+        Self::new(SEATS)
+    }
+}
+
 impl Seats {
+    pub(super) fn new(count: usize) -> Self {
+        Self(Mutex::default(), count)
+    }
+
     pub(super) fn has_room(&self, party: Party) -> bool {
         let taken = self.taken();
         let own = taken.by_range.get(&widest(party)).unwrap_or(&0);
@@ -33,7 +42,7 @@ impl Seats {
         } else {
             1
         };
-        taken.all + own * weight < SEATS
+        taken.all + own * weight < self.1
     }
 
     pub(super) fn take(&self, party: Party) -> Option<Seat<'_>> {

@@ -8,7 +8,7 @@ use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes};
 use hyper::rt::ReadBufCursor;
@@ -80,6 +80,28 @@ impl Socket {
             }
             Poll::Ready(_) => true,
         }
+    }
+
+    /// Bounds what the kernel keeps for a connection that will no longer be read.
+    pub(super) fn shrink(&self) {
+        let registered = self.registered.as_ref().map(SockRef::from);
+        if let Some(socket) = self.fresh.as_ref().or(registered.as_deref()) {
+            let _keeps_its_size = socket.set_recv_buffer_size(0);
+        }
+    }
+
+    /// Writes a few bytes, unless the peer has left older ones unread. It doesn't wait.
+    pub(super) fn write_last(&mut self, bytes: &[u8]) {
+        let registered = self.registered.as_ref().map(SockRef::from);
+        // The close rides on them.
+        let flags = libc::MSG_NOSIGNAL | libc::MSG_MORE;
+        if let Some(socket) = self.fresh.as_ref().or(registered.as_deref()) {
+            let _may_be_lost = socket.send_with_flags(bytes, flags);
+        } else if let Some(stream) = &mut self.carried {
+            let context = &mut Context::from_waker(Waker::noop());
+            let _may_be_lost = Pin::new(stream).poll_write(context, bytes);
+        }
+        self.count(bytes.len(), false);
     }
 
     fn poll_more(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Bytes>> {

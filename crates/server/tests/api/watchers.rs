@@ -1,6 +1,6 @@
 //! Clients that wait for a late list, in virtual time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -178,15 +178,32 @@ async fn a_call_that_finds_no_room_is_sent_later() {
     crowd.listen(100).await;
     assert_eq!(crowd.watch().await.len(), 20);
     wire.publish.lock().unwrap().as_mut().unwrap()();
-    let (padded, mut called) = (Exchange::new(question()).request(0).to_vec(), 0);
+    let (padded, mut called) = (
+        Exchange::new(question()).request(0).to_vec(),
+        BTreeSet::new(),
+    );
     for moment in 0..200 {
         let flood = (0..if moment < 20 { 2000 } else { 0 })
             .map(|port| (client(222, 2000 + port), padded.clone()));
         let heard = wire.exchange(Vec::from_iter(flood)).await;
-        called += heard
-            .iter()
-            .filter(|(to, _)| crowd.clients.contains_key(to))
-            .count();
+        let all = heard.iter().map(|(to, _)| *to);
+        called.extend(all.filter(|to| crowd.clients.contains_key(to)));
     }
-    assert_eq!(called, 20);
+    assert_eq!(called.len(), 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_is_repeated_twice_unless_the_client_comes_or_leaves() {
+    for (case, repeats) in [("lost", 2), ("comes", 0), ("leaves", 0)] {
+        let mut crowd = Crowd::new(&Wire::with_server(), [client(2, 2)]);
+        crowd.begin().await;
+        assert_eq!(calls(&crowd.publish().await), 1);
+        match case {
+            "comes" => drop(crowd.send(|it| it.join([0])).await),
+            "leaves" => drop(crowd.send(|it| it.join([])).await),
+            _ => {}
+        }
+        assert_eq!(calls(&crowd.listen(120).await), repeats, "{case}");
+        assert_eq!(crowd.listen(500).await, [], "{case}");
+    }
 }

@@ -395,11 +395,7 @@ impl<'a> Carrier<'a> {
 }
 
 pub(super) async fn connect(route: &Route<'_>) -> Result<Box<dyn Stream>, Offence> {
-    let endpoints: Vec<_> = super::endpoints(&route.server).collect();
-    let connect = |index| route.transport.connect(&endpoints[index]);
-    let attempts = (0..endpoints.len()).map(connect);
-    let connected = lanternway_net::race::first(attempts, route.policy.patience).await;
-    Ok(connected.map_err(HttpError::Connect)?)
+    crate::sending::connect(route.transport, &route.server, route.policy.patience).await
 }
 
 /// The request for a sealed question. If it `waits`, it joins a line instead of being refused.
