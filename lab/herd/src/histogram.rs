@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 /// Times are rounded up to this many leading bits of a millisecond count: by 1.6% at most.
 const SIGNIFICANT_BITS: u32 = 7;
+/// And by this much at most, since a late list's seconds are counted at the end of an outage's minutes.
+const MAX_STEP_MS: u64 = 64;
 
 /// A distribution of times, some of which may never have ended.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +34,10 @@ impl Histogram {
         };
         let ms = time.as_micros().div_ceil(1000) as u64;
         let step = 1 << (u64::BITS - ms.leading_zeros()).saturating_sub(SIGNIFICANT_BITS);
-        *self.counts.entry(ms.next_multiple_of(step)).or_default() += 1;
+        *self
+            .counts
+            .entry(ms.next_multiple_of(MAX_STEP_MS.min(step)))
+            .or_default() += 1;
     }
 
     /// Adds all of `other`'s times.
