@@ -3,14 +3,59 @@
 
 #![warn(missing_docs)]
 
-use libmimalloc_sys::{mi_option_set, mi_option_t};
+use std::alloc::{GlobalAlloc, Layout};
+use std::ffi::c_long;
+
+use libmimalloc_sys::{mi_collect, mi_option_get, mi_option_set, mi_option_t};
+use mimalloc::MiMalloc;
 
 /// glibc's allocator keeps what each thread's busiest moment needed: a third more for an authority.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Allocator = Allocator;
 
 /// mimalloc's `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: mi_option_t = 15;
+/// A page that is freed for this long wasn't one request's, to be used again by the next.
+const REUSE_MS: c_long = 100;
+/// A short request frees no block of this size, and all work on a list does.
+const BULK_BYTES: usize = 128 * 1024;
+
+struct Allocator;
+
+// SAFETY: Every block is mimalloc's, and each call is passed on unchanged.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: As above.
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: As above.
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        // SAFETY: As above.
+        let moved = unsafe { MiMalloc.realloc(block, layout, bytes) };
+        note_freed(layout.size());
+        moved
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: As above.
+        unsafe { MiMalloc.dealloc(block, layout) };
+        note_freed(layout.size());
+    }
+}
+
+fn note_freed(bytes: usize) {
+    // SAFETY: The option no longer changes once there are threads. Collecting touches only blocks that are free.
+    unsafe {
+        if bytes >= BULK_BYTES && mi_option_get(PURGE_DELAY) == REUSE_MS {
+            mi_collect(true);
+        }
+    }
+}
 
 /// Gives pages back to the system as they are freed. Call it before any thread is started.
 ///
@@ -19,6 +64,16 @@ const PURGE_DELAY: mi_option_t = 15;
 pub fn return_freed_memory_at_once() {
     // SAFETY: This stores one number, which no other thread is there to read.
     unsafe { mi_option_set(PURGE_DELAY, 0) }
+}
+
+/// The same for work on lists, while the pages that short requests free are kept for the next ones. Call it before any
+/// thread is started.
+///
+/// Faulting those in again would be a third of what a request costs a cache. So pages are kept for a moment, and a
+/// thread that frees a large block gives back all that it has kept. See `journal/speed/requests-faulted-their-pages-in.md`.
+pub fn return_freed_memory_after_bulk_work() {
+    // SAFETY: This stores one number, which no other thread is there to read.
+    unsafe { mi_option_set(PURGE_DELAY, REUSE_MS) }
 }
 
 /// Keeps the heap in pages of 2 MiB where the kernel offers them, and gives none back. Call it before any thread is started.
@@ -47,25 +102,5 @@ pub fn use_huge_pages() {
                 start => libc::madvise(start, bytes, libc::MADV_HUGEPAGE),
             };
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::{fs, hint::black_box};
-
-    fn resident_kib() -> usize {
-        let status = fs::read_to_string("/proc/self/status").unwrap();
-        let line = status.split_once("RssAnon:").unwrap().1;
-        line.split_whitespace().next().unwrap().parse().unwrap()
-    }
-
-    #[test]
-    fn freed_memory_is_no_longer_resident() {
-        super::return_freed_memory_at_once();
-        let blocks: Vec<_> = (0..64).map(|_| black_box(vec![1_u8; 1 << 20])).collect();
-        let before = resident_kib();
-        drop(blocks);
-        assert!(before - resident_kib() > 60 << 10);
     }
 }

@@ -58,14 +58,15 @@ impl Command {
 }
 
 pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
-    if matches!(
-        command,
-        Command::Node(node::Command::Authority { .. } | node::Command::Cache { .. })
-            | Command::Mirror(_)
-            | Command::Relay(_)
-            | Command::Archive(_)
-    ) {
-        lanternway_allocator::return_freed_memory_at_once();
+    match command {
+        Command::Node(node::Command::Cache { .. }) => {
+            lanternway_allocator::return_freed_memory_after_bulk_work();
+        }
+        Command::Node(node::Command::Authority { .. })
+        | Command::Mirror(_)
+        | Command::Relay(_)
+        | Command::Archive(_) => lanternway_allocator::return_freed_memory_at_once(),
+        _ => {}
     }
     if command.serves_others() {
         spool::start()?;

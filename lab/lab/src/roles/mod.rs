@@ -44,7 +44,7 @@ pub fn run(launch: &Path, role: Role) -> anyhow::Result<()> {
         }
         Role::Relays(_) => with_threads(8),
         Role::Cache(_) => {
-            lanternway_allocator::return_freed_memory_at_once();
+            lanternway_allocator::return_freed_memory_after_bulk_work();
             Builder::new_current_thread().enable_all().build()
         }
         Role::Watchers => Builder::new_current_thread().enable_all().build(),
