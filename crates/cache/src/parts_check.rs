@@ -18,9 +18,7 @@ impl PartsCheck {
         loop {
             if let Some(document) = archive.newest() {
                 let period = document.period();
-                let checked = archive
-                    .work(move |_| document.lean_body().check_parts())
-                    .await;
+                let checked = archive.work(move |it| it.check_parts(&document)).await;
                 let finding = checked.err().map(|cause| {
                     Finding::bad(format!(
                         "period {period} is signed, but {cause}; tell the authorities' operators"

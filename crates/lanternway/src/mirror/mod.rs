@@ -87,8 +87,9 @@ async fn catch_up(archive: &Archive, gate: &Gate) -> anyhow::Result<()> {
 }
 
 async fn once(mut folder: Folder, archive: &Archive, output: &Output) -> anyhow::Result<()> {
-    let published = archive.work(move |archive| folder.publish(archive)).await?;
-    let published = published.context("the network has published no list yet")?;
+    let published = archive.work(move |archive| folder.publish(archive)).await;
+    archive.wait_for_writes().await;
+    let published = published?.context("the network has published no list yet")?;
     let is_usable = archive.now() <= archive.schedule().usable_until(published.period);
     anyhow::ensure!(
         is_usable,

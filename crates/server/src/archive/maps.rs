@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Document, Period, STALE_PERIODS, UnverifiedLean};
+use lanternway_format::{Document, Period, STALE_PERIODS, UnverifiedLean, parts::FalseParts};
 
 use super::DOCUMENTS_IN_MEMORY;
 use super::{Archive, Form, Item};
@@ -58,6 +58,14 @@ impl Archive {
             if let Ok(Ok(document)) = stored.map(|it| self.trust().verify(it)) {
                 self.shared.index().maps.add(&document);
             }
+        }
+    }
+
+    /// Checks the `parts` line of a document that it holds. Blocks, unless making its map has shown that line to be true.
+    pub fn check_parts(&self, document: &Document) -> Result<(), FalseParts> {
+        match self.shared.built_map(document.period()) {
+            Some(map) if map.digest() == document.digest() => Ok(()),
+            _ => document.lean_body().check_parts(),
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The newest two documents, the one in use and the next, stay in memory whole, and of the others
 //! [what changed](past). One thread builds each delta once: when it is first asked for, or in a cache
-//! ahead. So whatever is requested, a period costs at most one build for each document held. Clients that have been
+//! ahead, though not during a [rush]. So whatever is requested, a period costs at most one build for each document held. Clients that have been
 //! away for over a week are served in [two steps](steps), which keeps that small. Updates to
 //! [older lists](bygone) have a share of their own.
 
@@ -19,6 +19,7 @@ mod padded;
 mod past;
 mod reading;
 mod replies;
+mod rush;
 mod shared;
 mod split;
 mod steps;
@@ -43,6 +44,7 @@ use lanternway_format::{
 use lanternway_net::Clock;
 use lanternway_net::seal::MAX_DIRECT_LAG;
 use tokio::sync::{oneshot, watch};
+use tokio::time::Instant;
 
 use bygone_bodies::Reuse;
 pub(crate) use content::{Content, Padded, Taking};
@@ -425,9 +427,13 @@ impl Archive {
         if self.is_bygone(item) {
             return self.bygone(item, reuse).await;
         }
-        let built = self.shared.index().replies.request(item);
+        let (asked, built) = (Instant::now(), self.shared.index().replies.request(item));
         self.send(None);
-        built.await.ok()
+        let finished = built.await.ok();
+        if let Some(rush) = &mut self.shared.index().rush {
+            rush.note_wait(asked.elapsed());
+        }
+        finished
     }
 
     /// Has those of `items` that were to be built ahead built first.
@@ -468,43 +474,6 @@ impl Archive {
 
     fn send(&self, job: Option<Job>) {
         self.jobs.send(job).expect("the worker doesn't panic");
-    }
-
-    /// Starts serving a document from memory.
-    fn publish(&self, document: Document, is_written: bool) {
-        let (target, parent) = (document.period(), parent_period(&*document));
-        let previous = self.newest_period().filter(|newest| *newest < target);
-        let step = previous.map(|base| Item {
-            target,
-            form: Form::WholeFrom(Some(base)),
-        });
-        let mut index = self.shared.index();
-        // An authority may have fetched it with its history meanwhile.
-        if index.parents.contains_key(&target) {
-            return;
-        }
-        if !is_written {
-            index.unwritten.insert(target);
-        }
-        // The thread that builds replies goes on to wait for the disk.
-        let commonest = previous.filter(|_| index.builds_ahead).map(|base| Item {
-            target,
-            form: Form::DeltaFrom(base),
-        });
-        let snapshot = index.builds_ahead.then_some(Item {
-            target,
-            form: Form::Snapshot,
-        });
-        index.parents.insert(target, parent);
-        index.remember(document);
-        let first = [step, commonest, snapshot].into_iter().flatten();
-        first.clone().for_each(|item| index.replies.reserve(item));
-        drop(index);
-        self.shared
-            .newest
-            .send_modify(|newest| *newest = Some(target).max(*newest));
-        // Followers are waiting for the first, so nothing goes before it.
-        first.for_each(|item| self.shared.build(item));
     }
 
     fn tidy(&self) {

@@ -218,8 +218,8 @@ impl Replies {
         self.slots.entry(item).or_default();
     }
 
-    pub(super) fn has_work(&self) -> bool {
-        !self.to_build.is_empty()
+    pub(super) fn has_request(&self) -> bool {
+        matches!(self.to_build.first(), Some((Urgency::Requested, ..)))
     }
 
     pub(super) fn unbuilt(&self) -> usize {

@@ -17,6 +17,7 @@ use super::maps::Maps;
 use super::old_target::OldTarget;
 use super::past::Past;
 use super::replies::{Finished, Form, Item, Replies};
+use super::rush::Rush;
 use super::text::TextFiles;
 use super::waiter::{STALL, Waiter};
 use super::{
@@ -70,6 +71,7 @@ pub(super) struct Index {
     pub(super) replies: Replies,
     pub(super) bygone: Bygone,
     pub(super) builds_ahead: bool,
+    pub(super) rush: Option<Rush>,
     pub(super) has_long_history: bool,
     /// Whether no other server has yet shown how far the network has got.
     pub(super) is_clock_unchecked: bool,
@@ -164,6 +166,17 @@ impl Index {
         {
             // It is now nowhere, and is fetched again.
             self.parents.remove(&oldest);
+        }
+    }
+
+    /// Whether there is a reply that may be built now.
+    pub(super) fn has_work(&mut self) -> bool {
+        if let Some(ended) = self.rush.take_if(|it| it.left().is_zero()) {
+            ended.log_end();
+        }
+        match self.rush {
+            Some(_) => self.replies.has_request(),
+            None => self.replies.unbuilt() > 0,
         }
     }
 

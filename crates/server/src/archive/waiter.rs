@@ -6,6 +6,8 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use tokio::sync::oneshot;
+
 /// A disk that takes this long over one read or write has stalled.
 pub(super) const STALL: Duration = Duration::from_secs(5);
 
@@ -44,9 +46,18 @@ impl Waiter {
     ) -> Option<T> {
         let (sender, result) = mpsc::channel();
         self.start(work, move |outcome| drop(sender.send(outcome)));
+        self.wait(patience, Instant::now, |time| result.recv_timeout(time))
+    }
+
+    fn wait<T>(
+        &self,
+        patience: Duration,
+        now: impl Fn() -> Instant,
+        receive: impl Fn(Duration) -> Result<T, RecvTimeoutError>,
+    ) -> Option<T> {
         loop {
-            let left = patience.saturating_sub(self.behind().unwrap_or_default());
-            match result.recv_timeout(left) {
+            let left = self.left_of(patience, now());
+            match receive(left) {
                 Err(RecvTimeoutError::Disconnected) => panic!("the work on the disk has panicked"),
                 // The oldest job may have ended meanwhile, and the disk is then less far behind.
                 Err(RecvTimeoutError::Timeout) if !left.is_zero() => {}
@@ -60,8 +71,7 @@ impl Waiter {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let (sender, mut result) = tokio::sync::oneshot::channel();
-        self.start(work, move |outcome| drop(sender.send(outcome)));
+        let mut result = self.begin(work);
         loop {
             let last_end = *self.unfinished.last_end();
             match tokio::time::timeout(STALL, &mut result).await {
@@ -70,6 +80,26 @@ impl Waiter {
                 Err(_) => {}
             }
         }
+    }
+
+    /// The work is done whether or not anyone waits for its result.
+    pub(super) fn begin<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (sender, result) = oneshot::channel();
+        self.start(work, move |outcome| drop(sender.send(outcome)));
+        result
+    }
+
+    /// The result of work that was [begun](Self::begin), unless the disk falls so far behind first.
+    pub(super) async fn result<T>(
+        &self,
+        patience: Duration,
+        result: oneshot::Receiver<T>,
+    ) -> Option<T> {
+        let left = self.left_of(patience, Instant::now());
+        tokio::time::timeout(left, result).await.ok()?.ok()
     }
 
     fn start<T>(
@@ -89,6 +119,12 @@ impl Waiter {
             outcome.map(deliver);
         };
         jobs.send(Box::new(job)).expect("its thread doesn't panic");
+    }
+
+    /// How much longer until the disk is so far behind, if no job ends.
+    fn left_of(&self, patience: Duration, now: Instant) -> Duration {
+        let oldest = self.unfinished.times().front().copied();
+        patience.saturating_sub(now - oldest.unwrap_or(now))
     }
 
     pub(super) fn has_stalled(&self) -> bool {
@@ -132,12 +168,29 @@ async fn work_behind_a_long_queue_that_moves_is_not_given_up() {
 
 #[test]
 fn work_is_given_up_only_when_the_disk_is_that_far_behind() {
-    let (waiter, step) = (Waiter::spawn("slow").unwrap(), Duration::from_millis(100));
-    let (release, stall) = mpsc::channel::<()>();
-    waiter.run(step, move || std::thread::sleep(2 * step));
-    assert_eq!(waiter.run(4 * step, move || stall.recv()), None);
-    assert!(waiter.behind() >= Some(4 * step));
+    let (waiter, start, step) = (Waiter::default(), Instant::now(), Duration::from_secs(1));
+    // The first job ends after two steps. The second, which was given after one, never does.
+    waiter.unfinished.times().extend([start, start + step]);
+    let now = std::cell::Cell::new(start + step);
+    let receive = |time| {
+        now.set(now.get() + time);
+        let has_ended = |given: &Instant| *given == start && now.get() >= start + 2 * step;
+        waiter.unfinished.times().retain(|it| !has_ended(it));
+        Err::<(), _>(RecvTimeoutError::Timeout)
+    };
+    assert_eq!(waiter.wait(4 * step, || now.get(), receive), None);
+    assert_eq!(now.get(), start + 5 * step);
+}
+
+#[test]
+fn work_that_was_given_up_is_still_done_and_counts_as_behind_until_then() {
+    let (waiter, (release, stall)) = (Waiter::spawn("slow").unwrap(), mpsc::channel::<()>());
+    let patience = Duration::from_millis(1);
+    assert_eq!(waiter.run(patience, move || stall.recv()), None);
+    assert!(waiter.behind() >= Some(patience));
     drop(release);
+    assert_eq!(waiter.run(Duration::MAX, || 1), Some(1));
+    assert_eq!(waiter.behind(), None);
 }
 
 pub(super) type Job = Box<dyn FnOnce() + Send>;

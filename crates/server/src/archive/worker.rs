@@ -1,6 +1,8 @@
 //! The thread that builds an archive's replies.
 
-use std::sync::{Arc, mpsc::Receiver};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
 
 use lanternway_codec::{encode_annex, encode_from, encode_map, encode_with_lean};
 use lanternway_format::{Period, UnverifiedDocument, UnverifiedLean, parts::Map};
@@ -9,6 +11,7 @@ use crate::restart::contained;
 
 use super::{
     replies::{Finished, Form, Item},
+    rush::Rush,
     shared::Shared,
     waiter::{Job, STALL},
 };
@@ -31,7 +34,13 @@ impl Worker {
     }
 
     pub(super) fn work_until_dropped(&self) {
-        while let Ok(job) = self.queue.recv() {
+        loop {
+            let rush_left = self.shared.index().rush.as_ref().map(Rush::left);
+            let job = match self.queue.recv_timeout(rush_left.unwrap_or(Duration::MAX)) {
+                Ok(job) => job,
+                Err(RecvTimeoutError::Timeout) => None,
+                Err(RecvTimeoutError::Disconnected) => break,
+            };
             self.shared.work_until_idle(job, &self.queue, || true);
         }
     }
@@ -53,15 +62,16 @@ impl Shared {
                 let files = self.texts.clone();
                 self.writer.run(STALL, move || files.close_spent());
             }
-            let is_held = self.index().replies.has_work() && !may_build();
-            let item = (!is_held).then(|| self.index().replies.next_to_build());
+            let has_work = self.index().has_work();
+            let is_held = has_work && !may_build();
+            let item = (has_work && !is_held).then(|| self.index().replies.next_to_build());
             if let Some(item) = item.flatten() {
                 // Slow downloads ask for replaced snapshots, which are so built at most once a period.
                 self.drop_replies_but(Form::is_snapshot);
                 self.build(item);
             }
             jobs = queue.try_iter().flatten().collect();
-            if jobs.is_empty() && (is_held || !self.index().replies.has_work()) {
+            if jobs.is_empty() && (is_held || !self.index().has_work()) {
                 break;
             }
         }
@@ -122,8 +132,15 @@ impl Shared {
         let Some(base) = base else {
             return Some(encode_map(None, &map));
         };
-        let (list, digest) = self.read_lean(base)?;
-        Some(encode_map(Some((&Map::of(&list), digest)), &map))
+        let (old, digest) = match self.built_map(base) {
+            Some(old) => (Map::clone(old.map()?), old.digest()),
+            None => (self.read_lean(base)).map(|(list, digest)| (Map::of(&list), digest))?,
+        };
+        Some(encode_map(Some((&old, digest)), &map))
+    }
+
+    pub(super) fn built_map(&self, period: Period) -> Option<UnverifiedLean> {
+        self.index().maps.0.get(&period)?.clone()
     }
 
     fn map(self: &Arc<Self>, period: Period) -> Option<UnverifiedLean> {

@@ -118,7 +118,7 @@ impl Follower {
                     Err(failure) => return failure,
                 },
             };
-            if !self.store(parent).await {
+            if !self.archive.insert_copy(parent).await {
                 // Waiting for a disk that takes nothing would keep clients from what is in memory.
                 return Filled::Denied;
             }

@@ -174,7 +174,7 @@ impl Follower {
         if sure.doubts(&document, self.archive.now()) {
             (self.archive).note_doubt(document.period(), sure.committee().epoch());
         }
-        self.store(document).await;
+        self.archive.insert_copy(document).await;
         if before_doubt.is_some() {
             *self.trust() = sure;
         }
@@ -413,14 +413,6 @@ impl Follower {
             true => Ok(document),
             false => Err(SourceError::Unwanted(document.period())),
         }
-    }
-
-    async fn store(&self, document: Document) -> bool {
-        let insert = |archive: &Archive| {
-            archive.remove_twin_of_parent(&document);
-            archive.insert_copy(document)
-        };
-        self.archive.work(insert).await
     }
 
     fn learn_newest(&self) -> Option<Document> {
