@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::{Request, StatusCode};
 use lanternway_format::{Flags, Period, Role};
 use lanternway_net::http::{get, send};
-use lanternway_net::{Tcp, wire};
+use lanternway_net::{SentFrom, Tcp, wire};
 use lanternway_server::Limits;
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use tokio::time::timeout;
@@ -157,6 +157,47 @@ async fn a_listed_cache_is_asked_before_a_stranger_with_every_place() {
     eventually("it serves", async || cache.gate.is_open()).await;
     assert_ne!(servers[1].metric("download_bytes_total"), 0);
     following.abort();
+}
+
+/// Asks for a feed from the range 127.`range`.0.0/16. Returns whom it is referred to, unless it is fed.
+async fn referred(server: SocketAddr, range: u8, port: u16) -> Option<Vec<SocketAddr>> {
+    let own = SocketAddr::from(([127, range, 0, 1], port));
+    let (transport, request) = (SentFrom(Some(own.ip()), &Tcp), as_starter(&own.to_string()));
+    let reply = send(&transport, &server.into(), request).await.unwrap();
+    (reply.status() != StatusCode::OK).then(|| wire::hints(reply.headers()).collect())
+}
+
+#[tokio::test]
+async fn a_range_with_every_place_keeps_out_only_its_own_hosts() {
+    let test = network_at(1, |_| {});
+    let host = Host::open(&test, &chain(&test, [1], relays(10)), Limits::default());
+    for port in 1..=9 {
+        assert_eq!(referred(host.address, 1, port).await.is_some(), port == 9);
+    }
+    for range in 2..=9 {
+        assert_eq!(referred(host.address, range, 1).await.is_some(), range == 9);
+        assert!(referred(host.address, range, 2).await.is_some());
+    }
+}
+
+#[tokio::test]
+async fn strangers_in_many_ranges_take_no_place_of_a_listed_cache_which_is_never_referred_to_them()
+{
+    let (test, mut entries) = (network_at(1, |_| {}), relays(10));
+    for (entry, range) in entries[..9].iter_mut().zip(101..) {
+        (entry.profile.role, entry.flags) = (Role::Cache, Flags::RUNNING | Flags::VALID);
+        entry.profile.ipv4 = Some(SocketAddrV4::new(Ipv4Addr::new(127, range, 0, 1), 1));
+        entry.weight = 1000;
+    }
+    let host = Host::open(&test, &chain(&test, [1], entries), Limits::default());
+    for range in 1..=9 {
+        assert_eq!(referred(host.address, range, 2).await.is_some(), range == 9);
+    }
+    for range in 101..=108 {
+        assert_eq!(referred(host.address, range, 1).await, None);
+    }
+    let others = referred(host.address, 109, 1).await.unwrap();
+    assert!(others.len() >= 8 && others.iter().all(|it| it.port() == 1));
 }
 
 #[tokio::test]

@@ -5,7 +5,9 @@
 //!
 //! Anyone can take those places. So a referral begins with caches that are drawn from the list, and a cache that serves
 //! clients is full only when its link is. That is shared among ranges of addresses, and a reply that nobody reads takes none of it.
+//! Any other server is full only once as many ranges have a place, and strangers' places don't count against a listed cache.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
@@ -35,7 +37,9 @@ const LISTED_REFERRALS: usize = 2;
 #[derive(Default)]
 pub(super) struct Starters(Mutex<Vec<Place>>);
 
+#[derive(Clone)]
 struct Place {
+    party: Party,
     /// `None` if nobody can be referred to it.
     address: Option<SocketAddr>,
     period: Period,
@@ -65,21 +69,23 @@ impl Downloads {
         };
         let (party, class) = precedence::of_body(item, length, request, party, &self.roll);
         let room = FEED_TIME.div_duration_f64(self.uplink.time_for(length)) as usize;
+        let rivals = Vec::from_iter(places.iter().filter(|it| it.counts_against(party)).cloned());
         let is_full = match self.archive.is_a_caches() && self.gate.is_open() {
             true => !(self.uplink.expected_wait(party, class)).is_ok_and(|it| it < FEED_TIME),
-            false => places.len() >= room.clamp(1, MAX_PLACES),
+            false => fill(&rivals, room.clamp(1, MAX_PLACES), party),
         };
-        if is_full && !places.is_empty() {
-            if places.iter().any(|it| it.address.is_some()) {
-                return Some(self.refer(&feed, &places));
+        if is_full && let Some(oldest) = places.iter().position(|it| it.counts_against(party)) {
+            if rivals.iter().any(|it| it.address.is_some()) {
+                return Some(self.refer(&feed, &rivals));
             }
             // There is nobody to refer to, as behind a proxy.
-            places.remove(0);
+            places.remove(oldest);
         }
         let Ok(transfer) = self.uplink.admit(party, class) else {
-            return Some(self.refer(&feed, &places));
+            return Some(self.refer(&feed, &rivals));
         };
         places.push(Place {
+            party,
             address,
             period,
             since: Instant::now(),
@@ -108,6 +114,20 @@ impl Downloads {
         headers.insert(wire::CACHES, caches.try_into().expect("printable ASCII"));
         reply
     }
+}
+
+impl Place {
+    /// Clients wait for a listed cache, so it is referred only to others that the authorities have tested.
+    fn counts_against(&self, asker: Party) -> bool {
+        let is_known = |party| matches!(party, Party::Cache(_) | Party::Fallback(..));
+        is_known(self.party) || !is_known(asker)
+    }
+}
+
+/// Whether these places leave no `room` for the asker. A range that takes several keeps out only its own hosts.
+fn fill(places: &[Place], room: usize, asker: Party) -> bool {
+    let ranges = BTreeSet::from_iter(places.iter().map(|it| it.party.ranges().last()));
+    ranges.len() >= room || places.len() >= room && ranges.contains(&asker.ranges().last())
 }
 
 fn is_at(party: Party, address: &SocketAddr) -> bool {
