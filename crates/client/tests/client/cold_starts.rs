@@ -8,7 +8,7 @@ use lanternway_format::Period;
 
 use crate::mock::{ROUND_TRIP, address};
 use crate::sim::Conduct::{self, *};
-use crate::sim::{AUTHORITY, Net, Request, SNAPSHOT_BYTES, by_both_carriers};
+use crate::sim::{AUTHORITY, Net, Request, Run, SNAPSHOT_BYTES, by_both_carriers};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BLOCK_BYTES: u64 = 14_336;
@@ -420,4 +420,33 @@ fn promises_move_blocks_though_the_clock_runs_while_the_client_decides() {
         later < 3 * ROUND_TRIP + ROUND_TRIP / 2,
         "{later:?} and {at_once:?}"
     );
+}
+
+/// Eight hinted caches and a fallback have lines of these lengths.
+fn cold_in_lines(waits_ms: [u64; 9]) -> Run {
+    let conducts = waits_ms.map(|it| Queued(Duration::from_millis(it)));
+    Net::without_guards(&conducts).cold(0)
+}
+
+#[test]
+fn a_cache_that_has_served_takes_the_last_block_from_a_line_whose_turn_is_far() {
+    for long in [800, 1000, 1200, 1400, 3000] {
+        let run = cold_in_lines([100, 100, 100, long, 100, 100, 100, 100, 100]);
+        assert_eq!(run.took, 4 * ROUND_TRIP + SECOND / 10, "{long} ms");
+    }
+}
+
+#[test]
+fn a_block_stays_in_a_line_whose_turn_might_cross_its_withdrawal() {
+    let run = cold_in_lines([100, 100, 100, 600, 100, 100, 100, 100, 100]);
+    assert_eq!(run.took, 3 * ROUND_TRIP + SECOND * 6 / 10);
+}
+
+#[test]
+fn a_long_line_that_was_left_gets_no_block_from_a_shorter_one() {
+    for middle in [300, 400, 500, 600] {
+        let run = cold_in_lines([0, middle, middle, 3000, middle, middle, middle, middle, 0]);
+        let asked = run.requests.iter().filter(|it| it.1 == 3);
+        assert_eq!(asked.count(), 1, "{middle} ms");
+    }
 }

@@ -200,7 +200,7 @@ impl<'a> Table<'a> {
         }
     }
 
-    /// Gives each empty hand a block that would otherwise wait, whatever it promises, since any promise may be false.
+    /// Gives each empty hand a block that would otherwise wait, since any promise may be false.
     /// If there are more lines than blocks, a hand that should be much quicker is asked for a block a second time.
     fn find_places(&mut self) {
         for taker in 0..self.hands.len() {
@@ -216,10 +216,14 @@ impl<'a> Table<'a> {
             if self.is_link_full && (!is_far || self.hands.iter().any(is_on_trial)) {
                 continue;
             }
+            // A line that was left for a shorter one is joined again only if that breaks its promise.
             let is_waiting = |it: &Hand| {
                 !it.is_sending
                     && !self.is_link_full
                     && it.start > 2.0 * (self.round_trip + MARGIN_S)
+                    && (!hand.lane.has_told
+                        || hand.start < it.start
+                        || it.lane.is_late(self.session))
             };
             let can_spare = |it: &Hand| {
                 !self.by_streams
