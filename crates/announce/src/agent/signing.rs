@@ -17,7 +17,8 @@ use lanternway_format::{
 use lanternway_net::{SentFrom, system_time};
 use tokio::time::sleep;
 
-use super::{Agent, Failure};
+use super::Agent;
+use super::tries::Failure;
 use crate::clock::whole_seconds;
 use crate::{NoReceipt, listing, succession, time};
 

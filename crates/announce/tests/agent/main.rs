@@ -1,6 +1,7 @@
 //! The agent against scripted authorities, in virtual time.
 
 mod confirmed;
+mod farewells;
 mod lapsed;
 mod leaving;
 mod lied_to;
@@ -11,6 +12,7 @@ mod revoked;
 mod timing;
 mod uploading;
 mod voiding;
+mod world;
 
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};

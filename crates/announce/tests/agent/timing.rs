@@ -4,173 +4,16 @@ use lanternway_announce::{Margin, PATIENCE};
 use lanternway_format::admission::Left;
 use lanternway_format::{
     AuthoritiesTime, Descriptor, Handover, KeyCertificate, RelayCertificate, RelayCertificateError,
-    Seat, Signer, Timestamp, ToldTime, revision,
+    Seat, Timestamp, ToldTime,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
+use super::world::*;
 use super::*;
 
-const SECOND: Duration = Duration::from_secs(1);
-const DAY: Duration = Duration::from_secs(86_400);
 /// The skew and a second.
 const MARGIN: Duration = Duration::from_secs(3);
 const LEAP: i64 = 64;
-const BUSY: Answer = Answer::Status(503, "no quorum");
-
-/// Authorities whose clocks run in virtual time.
-#[derive(Clone)]
-struct World {
-    net: TestNetwork,
-    /// The true time, which this machine's clock doesn't show, at the start.
-    start: (Timestamp, Instant),
-    /// How many seconds each seat's answer is ahead, if it tells the time.
-    ahead_s: [Option<i64>; 9],
-    /// Those that the agent reaches.
-    reached: &'static [u16],
-    /// What an origin gives for this seat's answer to the question with this nonce.
-    passing: fn(&World, u16, u16, Digest) -> Option<mock::Reply>,
-    /// The answer to an upload, by seat and by how far its revision is from the start.
-    script: fn(u16, i64) -> Answer,
-    published: Option<Document>,
-    lead_s: u32,
-    /// Each upload, with the true time at which it came.
-    uploads: Arc<Mutex<Vec<(Descriptor, Timestamp)>>>,
-}
-
-impl World {
-    fn new() -> Self {
-        Self::at(system_time() + DAY)
-    }
-
-    fn at(time: Timestamp) -> Self {
-        let time = Timestamp::from_secs(time.as_secs());
-        Self {
-            net: mock::network(time - 4 * mock::PERIOD),
-            start: (time, Instant::now()),
-            ahead_s: [Some(0); 9],
-            reached: &[0, 1, 2, 3, 4, 5, 6, 7, 8],
-            passing: |world, _, seat, nonce| Some(world.tell(seat, nonce)),
-            script: |_, _| GOOD,
-            published: None,
-            lead_s: 0,
-            uploads: Arc::default(),
-        }
-    }
-
-    fn now(&self) -> Timestamp {
-        self.start.0 + self.start.1.elapsed()
-    }
-
-    /// The revision of this many seconds after the start.
-    fn revision(&self, seconds: i64) -> u32 {
-        (i64::from(revision::at(self.start.0)) + seconds) as u32
-    }
-
-    fn seconds(&self, descriptor: &Descriptor) -> i64 {
-        i64::from(descriptor.profile.revision) - i64::from(self.revision(0))
-    }
-
-    fn tell(&self, seat: u16, nonce: Digest) -> mock::Reply {
-        self.tell_as(&self.net.signers[usize::from(seat)], seat, nonce)
-    }
-
-    fn tell_as(&self, signer: &Signer, seat: u16, nonce: Digest) -> mock::Reply {
-        let Some(ahead_s) = self.ahead_s[usize::from(seat)] else {
-            return mock::refusal(503);
-        };
-        let time = Timestamp(self.now().0.strict_add_signed(1000 * ahead_s));
-        let (list, network) = (self.published.as_ref().map(|it| it.id()), &self.net.network);
-        let told = ToldTime {
-            time,
-            lead_s: self.lead_s,
-            in_use: list.map_or(Period(0), |it| it.period),
-        };
-        Response::new(Full::from(told.sign(network, signer, &nonce)))
-    }
-
-    fn reply(&self, seat: u16, path: &str, body: Bytes) -> Option<mock::Reply> {
-        self.reached.contains(&seat).then_some(())?;
-        if let Some((nonce, member)) = mock::time_question(path) {
-            let Some(member) = member else {
-                return Some(self.tell(seat, nonce));
-            };
-            let asked = self.net.network.founders().seat_of(&member)?;
-            return (self.passing)(self, seat, asked.0.into(), nonce);
-        }
-        let Ok(upload) = SignedDescriptor::parse(body) else {
-            return self.about_list(seat, path);
-        };
-        let descriptor = upload.descriptor().clone();
-        let answer = (self.script)(seat, self.seconds(&descriptor));
-        self.uploads.lock().unwrap().push((descriptor, self.now()));
-        let epoch = (self.published.as_ref()).map_or(Epoch(0), |it| it.body().epoch());
-        let from = self.net.network.schedule().period_at(self.now()).next();
-        let receipt = mock::first_receipt(&self.net, epoch, upload.digest(), from, 6);
-        Some(match answer {
-            Answer::Receipt { .. } => Response::new(receipt.to_bytes().into()),
-            Answer::Conflict(seconds) => (Response::builder().status(409))
-                .header(wire::REVISION, self.revision(0).saturating_add(seconds))
-                .body(Full::default())
-                .unwrap(),
-            Answer::Status(status, _) => mock::refusal(status),
-            _ => return None,
-        })
-    }
-
-    /// Questions about the list are passed on faithfully.
-    fn about_list(&self, seat: u16, path: &str) -> Option<mock::Reply> {
-        let list = self.published.as_ref();
-        let (own, seat) = match path.rsplit_once('/') {
-            Some((own, member)) if own.len() > wire::TESTIMONY_PREFIX.len() + 32 => {
-                let member = PublicKey(member.parse::<Digest>().unwrap().0);
-                (own, self.net.network.founders().seat_of(&member)?.0.into())
-            }
-            _ => (path, seat),
-        };
-        mock::testimony(&self.net, seat, own, list.map(|it| it.id()))
-            .or_else(|| mock::about_list(list, path))
-    }
-
-    /// An agent whose folder has this revision.
-    fn agent(&self, last: u32) -> Agent {
-        let (world, mut descriptor) = (self.clone(), testing::descriptor(0, system_time()));
-        descriptor.profile.revision = last + 1;
-        mock::bare_agent(&self.net, descriptor.into(), move |seat, path, body| {
-            world.reply(seat, path, body)
-        })
-    }
-
-    /// The seconds of the revision that gets a receipt at the first try, or why none does.
-    async fn first_try(&self, agent: Agent) -> Result<i64, String> {
-        let report = |event: Event<'_>| match event {
-            Event::Acknowledged(it, _) => ControlFlow::Break(Ok(self.seconds(it.descriptor()))),
-            Event::Failed { error, .. } => ControlFlow::Break(Err(error.to_string())),
-            other => panic!("{other:?}"),
-        };
-        agent.run(|| None, report).await
-    }
-
-    async fn outcome(&self) -> Result<i64, String> {
-        self.first_try(self.agent(0)).await
-    }
-
-    /// The same at any try within a period, if its owner has this list.
-    async fn in_the_end(&self, held: Option<Document>) -> Option<i64> {
-        let report = |event: Event<'_>| match event {
-            Event::Acknowledged(it, _) => ControlFlow::Break(self.seconds(it.descriptor())),
-            _ => ControlFlow::Continue(()),
-        };
-        let run = self.agent(0).run(|| held.clone(), report);
-        timeout(mock::PERIOD, run).await.ok()
-    }
-
-    fn assert_nothing_was_ahead(&self) {
-        for (descriptor, came) in self.uploads.lock().unwrap().iter() {
-            assert!(descriptor.profile.revision <= revision::at(*came));
-            assert!(descriptor.published <= *came);
-        }
-    }
-}
 
 #[tokio::test(start_paused = true)]
 async fn revision_and_date_are_the_authorities_time_whatever_its_own_clock_and_counter_say() {
@@ -433,21 +276,6 @@ async fn a_command_outranks_one_that_was_stopped_before_it_on_another_machine() 
 }
 
 impl World {
-    /// The seconds of each revision that was uploaded.
-    fn signed(&self) -> Vec<i64> {
-        let uploads = self.uploads.lock().unwrap();
-        let mut signed = Vec::from_iter(uploads.iter().map(|(it, _)| self.seconds(it)));
-        signed.dedup();
-        signed
-    }
-
-    fn agent_for(&self, description: Description) -> Agent {
-        let world = self.clone();
-        mock::bare_agent(&self.net, description, move |seat, path, body| {
-            world.reply(seat, path, body)
-        })
-    }
-
     /// A signing key of relay 0, whose last revision is so many seconds after the start.
     fn signing_key(&self, last_s: i64, expires: Timestamp) -> Arc<Certified> {
         let (key, last) = (testing::key("signing", 0).public(), self.revision(last_s));
@@ -476,87 +304,6 @@ impl lanternway_announce::Identity for Certified {
 
     fn certificate(&self) -> Option<RelayCertificate> {
         Some(self.0)
-    }
-}
-
-/// A farewell was signed two seconds after the agent's start, and has a receipt that no list shows yet.
-#[tokio::test(start_paused = true)]
-async fn no_change_or_renewal_of_a_running_agent_outranks_a_later_farewell() {
-    let mut world = World::new();
-    world.script = |_, seconds| match seconds {
-        1..=2 => Answer::Conflict(2),
-        _ => GOOD,
-    };
-    let description = Description::from(testing::descriptor(0, system_time()));
-    let agent = world.agent_for(description.clone());
-    let key = agent.key();
-    let operate = async {
-        for _ in 0..10 {
-            tokio::time::sleep(10 * SECOND).await;
-            description.edit(|it| it.bandwidth += 1);
-            key.replace(Arc::new(testing::key("relay", 0)));
-        }
-    };
-    tokio::select! {
-        () = agent.run(|| None, |_| ControlFlow::Continue(())) => unreachable!(),
-        () = operate => assert_eq!(world.signed(), [0, 1]),
-    }
-}
-
-/// Whether an agent stands down for a listed farewell of these seconds, if it first reaches the authorities two minutes
-/// after its start. They have so many voidings that its file lacks.
-async fn yields_to<const FAREWELL_S: u32>(voidings: usize) -> bool {
-    yields_in::<FAREWELL_S>(World::new(), voidings).await
-}
-
-async fn yields_in<const FAREWELL_S: u32>(mut world: World, voidings: usize) -> bool {
-    world.lead_s = revision::lead_of(voidings).as_secs() as u32;
-    world.script = |_, seconds| match seconds <= FAREWELL_S.into() {
-        true => Answer::Conflict(FAREWELL_S),
-        false => GOOD,
-    };
-    let mut left = testing::entry(0);
-    (left.profile.standing, left.profile.revision) =
-        (Standing::Leaving, world.revision(FAREWELL_S.into()));
-    let list = world.net.sign(world.net.body(Period(7), None, vec![left]));
-    let agent = world.agent(0);
-    tokio::time::sleep(2 * mock::PERIOD).await;
-    let report = |event: Event<'_>| match event {
-        Event::Failed { .. } => ControlFlow::Continue(()),
-        Event::Withdrawn(_) | Event::MaybeWithdrawn(_) => ControlFlow::Break(true),
-        _ => ControlFlow::Break(false),
-    };
-    let outcome = agent.run_within(mock::PERIOD, || Some(list.clone()), report);
-    outcome.await.unwrap()
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_agent_that_was_cut_off_from_its_start_yields_to_a_farewell_since() {
-    for voidings in [0, 1] {
-        assert!(yields_to::<30>(voidings).await && !yields_to::<0>(voidings).await);
-    }
-    assert!(yields_to::<9_000_000>(0).await);
-    // Its file is out of date, and the farewell is from its very start.
-    assert!(!yields_to::<{ 366 * 86_400 }>(1).await);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_question_that_is_answered_late_does_not_date_the_start_later() {
-    let through_one = || World {
-        reached: &[0],
-        ..World::new()
-    };
-    assert!(yields_in::<5>(through_one(), 0).await);
-    assert!(!yields_in::<0>(through_one(), 0).await);
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_agent_that_continues_a_command_signs_just_above_its_receipt() {
-    let (world, command) = (World::new(), lanternway_announce::Command::default());
-    for expected in [0, 1] {
-        tokio::time::sleep(mock::PERIOD).await;
-        let agent = world.agent(0).continuing(command.clone());
-        assert_eq!(world.first_try(agent).await, Ok(expected));
     }
 }
 
