@@ -3,6 +3,7 @@
 mod board;
 mod check;
 mod config;
+mod starts;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -10,7 +11,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternway_announce::Command;
 use lanternway_files::config::{FileError, MAX_TOML_BYTES, read_text};
 use lanternway_files::create_private_dir;
 use lanternway_format::{Network, Word};
@@ -21,6 +21,7 @@ use tracing::{error, info};
 pub use self::board::{Board, HostStatus};
 pub use self::check::Findings;
 pub use self::config::HostConfig;
+use self::starts::{Earlier, Start};
 use self::worker::{Alive, Job, Worker};
 use crate::claims::Claims;
 use crate::condition::Condition;
@@ -41,8 +42,7 @@ pub struct Host {
     neighbours: Neighbours,
     board: Arc<Board>,
     workers: BTreeMap<Word, Worker>,
-    /// Only adding a section starts its relay, however often its agent has to be made.
-    commands: BTreeMap<Word, Command>,
+    starts: BTreeMap<Word, Start>,
 }
 
 impl Host {
@@ -60,7 +60,7 @@ impl Host {
             config,
             network,
             workers: BTreeMap::new(),
-            commands: BTreeMap::new(),
+            starts: BTreeMap::new(),
         })
     }
 
@@ -132,7 +132,6 @@ impl Host {
         for (name, _) in (self.board.lock().rows).extract_if(.., |it, _| !wanted.contains_key(it)) {
             info!("relay {name} is no longer in the file, so its agent stops");
             self.workers.remove(&name);
-            self.commands.remove(&name);
         }
         // Every newcomer has its place before the first can take an address.
         let mut berths = BTreeMap::new();
@@ -146,20 +145,24 @@ impl Host {
                 berths.insert(name, (dir.clone(), Arc::new(berth)));
             }
         }
+        let earlier = (!berths.is_empty()).then(|| Earlier::of(self.starts.clone()));
+        self.starts.retain(|name, _| wanted.contains_key(name));
         for (name, config) in wanted {
             let (mut fault, mut condition) = (config.as_ref().err().map(|it| it.to_string()), None);
             let config = config.as_ref().ok();
-            if let Some((dir, berth)) = berths.remove(name) {
+            if let Some(((dir, berth), earlier)) = berths.remove(name).zip(earlier.as_ref()) {
                 if self.workers.remove(name).is_some_and(|it| it.has_agent()) {
                     info!("the agent of relay {name} starts anew");
                 }
+                let start = earlier.start(name, &dir);
+                self.starts.insert(name.clone(), start.clone());
                 let job = Job {
                     dir,
                     network: self.network.clone(),
                     shared: self.shared.clone(),
                     berth,
                     condition: condition.insert(Condition::default()).clone(),
-                    command: self.commands.entry(name.clone()).or_default().clone(),
+                    start,
                     margin: Margin::default(),
                     _alive: alive.clone(),
                 };

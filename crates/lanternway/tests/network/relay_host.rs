@@ -292,6 +292,43 @@ fn a_farewell_outlasts_renewals_and_reloads() {
 
 #[test]
 #[ignore = "long"]
+fn a_farewell_lasts_until_the_file_has_been_without_its_relay() {
+    let net = Net::start(0);
+    let renew = "relay-keys renew --network network.toml --out host offline/a offline/b";
+    succeed(net.dir(), "relay-keys init offline/a offline/b");
+    succeed(net.dir(), renew);
+    let host = Host::start(&net, "[relay.a]\n[relay.b]");
+    host.await_page("/health", 200, "ok");
+    let leave = "relay --network network.toml --dir offline/a --leave";
+    let farewell = succeed(net.dir(), leave);
+    let stays_out = |name, relays: &str| {
+        host.rewrite(relays);
+        let page = format!("/health/{name}");
+        host.await_page(&page, 503, "taken out of use with --leave");
+    };
+    stays_out("a", "[relay.a]\n[relay.b]");
+    stays_out("c", "[relay.c]\ndir = 'host/a'\n[relay.b]");
+    // Neither the name nor the folder's path tells that it is the same relay.
+    std::os::unix::fs::symlink("a", host.path("host/d")).unwrap();
+    stays_out("d", "[relay.d]\n[relay.b]");
+    // Two sections swap their folders.
+    let other = "[relay.d]\ndir = 'host/b'\n";
+    stays_out("b", &format!("{other}[relay.b]\ndir = 'host/a'"));
+    // The new section comes before the old one goes.
+    host.rewrite(&format!("{other}[relay.b]\ndir = 'host/a'\n[relay.a]"));
+    host.await_page("/health/a", 503, "");
+    stays_out("a", &format!("{other}[relay.a]"));
+    let left = host.await_entry("a", |_| true).profile;
+    assert_eq!(farewell["revision"], left.revision);
+
+    host.rewrite(other);
+    host.await_page("/health/a", 404, "");
+    host.rewrite(&format!("{other}[relay.a]"));
+    host.await_entry("a", Entry::is_usable);
+}
+
+#[test]
+#[ignore = "long"]
 fn a_renewal_that_goes_wrong_costs_a_relay_neither_its_use_nor_its_family() {
     let net = Net::start(0);
     let dir = net.dir();

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use lanternway_announce::Command;
 use lanternway_format::{Network, Word};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{error_span, info};
 
+use super::starts::Start;
 use crate::condition::{Condition, MAX_SILENCE};
 use crate::relay::{Berth, retries};
 use crate::shared::Shared;
@@ -38,7 +38,7 @@ pub(super) struct Job {
     pub shared: Arc<Shared>,
     pub berth: Arc<Berth>,
     pub condition: Condition,
-    pub command: Command,
+    pub start: Start,
     pub margin: Margin,
     pub _alive: Alive,
 }
@@ -148,13 +148,11 @@ impl Job {
     async fn run(&self, configs: watch::Receiver<RelayConfig>) -> Result<Infallible, RelayError> {
         self.berth.place.await_turn().await?;
         let key = configs.borrow().identity_key.clone();
-        let relay = Relay::open(self.network.clone(), &self.dir, key.as_deref(), true)?
+        let relay = Relay::open(self.network.clone(), &self.dir, key.as_deref(), true)?;
+        let command = self.start.command(relay.id());
+        let relay = relay
             .at(self.berth.clone())
-            .within(
-                self.shared.clone(),
-                self.condition.clone(),
-                self.command.clone(),
-            )
+            .within(self.shared.clone(), self.condition.clone(), command)
             .keeping(self.margin.clone());
         let report = |it: Outcome| {
             info!(

@@ -1,0 +1,82 @@
+//! Which edits of a host's file start a relay, and so undo its farewell.
+//!
+//! Only one does: to add a relay that the file was without. A section's name and folder don't tell which relay it is,
+//! and its key may be slow to read. So each new agent is handed the commands of all that were in the file before it,
+//! and takes its relay's once it has the key.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use lanternway_announce::Command;
+use lanternway_format::{Fingerprint, Word};
+
+type Commands = BTreeMap<Fingerprint, Command>;
+
+/// The sections as they were before an edit.
+pub(super) struct Earlier {
+    by_name: BTreeMap<Word, Start>,
+    by_folder: BTreeMap<PathBuf, Start>,
+    relays: Arc<Commands>,
+}
+
+/// One section, for as long as it keeps its folder and its key file. Clones share it.
+#[derive(Clone)]
+pub(super) struct Start {
+    dir: PathBuf,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Clone, Default)]
+struct State {
+    /// For a relay that nobody had. It is made with the section, and kept until a key has been read.
+    unused: Option<Command>,
+    /// The file's relays before each edit since a key was last read, oldest first.
+    handed: Vec<Arc<Commands>>,
+    /// Each relay that the section has had, so that to mend a mistyped folder is no start.
+    had: Commands,
+    last: Option<Fingerprint>,
+}
+
+impl Earlier {
+    pub fn of(by_name: BTreeMap<Word, Start>) -> Self {
+        let relay = |start: &Start| {
+            let state = start.state();
+            state.last.map(|id| (id, state.had[&id].clone()))
+        };
+        Self {
+            relays: Arc::new(by_name.values().filter_map(relay).collect()),
+            by_folder: BTreeMap::from_iter(by_name.values().map(|it| (it.dir.clone(), it.clone()))),
+            by_name,
+        }
+    }
+
+    /// For a section that is new, or has another folder or key file.
+    pub fn start(&self, name: &Word, dir: &Path) -> Start {
+        let before = self.by_folder.get(dir).or(self.by_name.get(name));
+        let mut state = before.map(|it| it.state().clone()).unwrap_or_default();
+        state.unused.get_or_insert_default();
+        state.handed.push(self.relays.clone());
+        Start {
+            dir: dir.into(),
+            state: Arc::new(Mutex::new(state)),
+        }
+    }
+}
+
+impl Start {
+    /// The command that the section's agent continues, now that it has this relay's key.
+    pub fn command(&self, id: Fingerprint) -> Command {
+        let mut state = self.state();
+        let (handed, unused) = (std::mem::take(&mut state.handed), state.unused.take());
+        let known = (handed.iter().rev().find_map(|it| it.get(&id))).or(state.had.get(&id));
+        let command = known.cloned().or(unused).unwrap_or_default();
+        state.had.insert(id, command.clone());
+        state.last = Some(id);
+        command
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+}
