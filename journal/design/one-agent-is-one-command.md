@@ -59,6 +59,5 @@ So a key's last revision now lies beyond the greatest lead, and no voiding short
 
 - The bound of 64 is not enforced. An agent that stopped there could not replace an onion key during a long wait for its budget.
 - A revoking key goes straight to its first revision, and so outranks a farewell that no list shows yet. To get a receipt below it first would let a thief hold it off for ever, with one upload in each period.
-- An authority dates a revision by the lead of its own file. After an undone voiding it so takes descriptors for a year younger than they are, and only their dates bar them once their key is forgotten.
 - A supervisor's restart is still a start, and brings back a relay that has left.
 - The simulator's uploaders still sign the time at each upload.

@@ -4,11 +4,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use lanternway_format::AuthoritiesTime;
-use tokio::time::Instant;
+
+use crate::moment::Moment;
 
 /// What the authorities last told an [`Agent`](crate::Agent), carried on to now. Clones share it.
 #[derive(Clone, Debug, Default)]
-pub struct ToldClock(Arc<Mutex<Option<(AuthoritiesTime, Instant)>>>);
+pub struct ToldClock(Arc<Mutex<Option<(AuthoritiesTime, Moment)>>>);
 
 impl ToldClock {
     /// There is none before they have told it. This machine's clock has no part in it.
@@ -22,10 +23,10 @@ impl ToldClock {
     }
 
     pub(crate) fn set(&self, told: AuthoritiesTime) {
-        *self.told() = Some((told, Instant::now()));
+        *self.told() = Some((told, Moment::now()));
     }
 
-    fn told(&self) -> MutexGuard<'_, Option<(AuthoritiesTime, Instant)>> {
+    fn told(&self) -> MutexGuard<'_, Option<(AuthoritiesTime, Moment)>> {
         self.0.lock().expect("no holder panics")
     }
 }

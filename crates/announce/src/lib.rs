@@ -16,6 +16,7 @@ mod identity;
 mod key;
 mod listing;
 mod margin;
+mod moment;
 mod old_key;
 pub mod probe;
 mod published;
@@ -34,6 +35,8 @@ pub use event::Event;
 pub use identity::Identity;
 pub use key::Key;
 pub use margin::Margin;
+#[cfg(feature = "testing")]
+pub use moment::pretend_to_sleep;
 pub use published::{coming_document, published_document};
 pub use reachability::{ProbeLog, Unusable};
 pub use time::ask_time;

@@ -33,9 +33,17 @@ pub async fn coming_document(trust: &Trust) -> Option<Document> {
 
 /// The document of this period with its annex, if an authority has it, whatever this machine's clock says.
 pub async fn published_document(trust: &Trust, period: Period) -> Option<Document> {
+    published_through(&Tcp, trust, period).await
+}
+
+pub(crate) async fn published_through(
+    transport: &dyn Transport,
+    trust: &Trust,
+    period: Period,
+) -> Option<Document> {
     let (mut untried, mut pending) = (trust.committee().holders(), FuturesUnordered::new());
     loop {
-        pending.extend(untried.next().map(|it| whole(trust, it, period)));
+        pending.extend(untried.next().map(|it| whole(transport, trust, it, period)));
         match tokio::time::timeout(LIST_PATIENCE, pending.next()).await {
             Ok(Some(Ok(document))) if document.period() == period => return Some(document),
             Ok(None) => return None,
@@ -44,16 +52,21 @@ pub async fn published_document(trust: &Trust, period: Period) -> Option<Documen
     }
 }
 
-async fn whole(trust: &Trust, authority: &Member, period: Period) -> Fetched<Document> {
+async fn whole(
+    transport: &dyn Transport,
+    trust: &Trust,
+    authority: &Member,
+    period: Period,
+) -> Fetched<Document> {
     let text = get(
-        &Tcp,
+        transport,
         authority,
         &wire::document_path(period.0),
         MAX_DOCUMENT_BYTES,
     )
     .await?;
     let annex = get(
-        &Tcp,
+        transport,
         authority,
         &wire::annex_path(period.0),
         MAX_ANNEX_BYTES,

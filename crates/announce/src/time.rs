@@ -11,6 +11,7 @@ use lanternway_net::http::StatusCode;
 use lanternway_net::{Transport, system_time};
 use tokio::time::{Instant, sleep_until};
 
+use crate::moment::Moment;
 use crate::published::TIMEOUT;
 use crate::upload::{NoteFailure, printable};
 use crate::{NoReceipt, PATIENCE, UploadError, testimony};
@@ -43,6 +44,7 @@ pub(crate) async fn ask_noting(
 ) -> Result<Heard, NoReceipt> {
     let (committee, schedule) = (trust.committee(), trust.network().schedule());
     let (nonce, asked) = (ToldTime::nonce(rand::random()), Instant::now());
+    let moment = Moment::now();
     // A key that is out of use may have been found since. This is all that our own clock is used for.
     let live_in = (schedule.period_at(system_time() - MAX_DATE_ERROR)).max(trust.newest_period());
     let members = Vec::from_iter(committee.held_seats().zip(committee.holders()));
@@ -83,7 +85,7 @@ pub(crate) async fn ask_noting(
         let failure = answer.map(|bytes| {
             let told = ToldTime::verify(&bytes, trust, seat, &nonce, live_in);
             if let Some(told) = told {
-                let time = told.time - asked.elapsed();
+                let time = told.time - moment.elapsed();
                 times.add(seat, told);
                 when_asked.add(seat, ToldTime { time, ..told });
             }

@@ -2,7 +2,7 @@
 
 mod v1;
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -13,7 +13,7 @@ use crate::{
     Standing, Statement, Timestamp,
     binary::{self, BinaryError},
     keys::verify_all_by_zip_215,
-    revision::{lead, time_of},
+    revision::time_of,
 };
 use v1::DescriptorV1;
 
@@ -333,8 +333,8 @@ impl RelayCertificate {
 
 /// When a descriptor was signed, by the authorities' clocks, unless its revision is a counter.
 ///
-/// Its revision has some part of the [`lead`], and its date shows which.
-pub fn signed_at(network: &Network, descriptor: &Descriptor) -> Option<Timestamp> {
+/// Its revision has some part of the greatest [`lead`](crate::revision::lead) that they may have told, and its date shows which.
+pub fn signed_at(lead: Duration, descriptor: &Descriptor) -> Option<Timestamp> {
     let latest = time_of(descriptor.profile.revision)?;
-    Some(descriptor.published.clamp(latest - lead(network), latest))
+    Some(descriptor.published.clamp(latest - lead, latest))
 }

@@ -73,7 +73,7 @@ mod tests {
         let signed = |revision, date| {
             let mut descriptor = testing::descriptor(1, date);
             descriptor.profile.revision = revision;
-            signed_at(&network, &descriptor)
+            signed_at(lead(&network), &descriptor)
         };
         let (day, led) = (Duration::from_secs(86_400), at(NOW + lead(&network)));
         for (revision, date) in [

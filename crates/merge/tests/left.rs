@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use lanternway_format::{
     Body, Entry, Fingerprint, Flags, Height, Period, PublicKey, Timestamp, UnverifiedDocument,
-    admission::{Bar, Departures, Edition, Left},
+    admission::{Bar, Departures, Left},
     limits::MAX_OTHER_LINES,
     revision, testing,
 };
@@ -68,7 +68,8 @@ impl World {
         descriptor.profile.revision = revision;
         let body = self.parent.unverified_body();
         let network = &self.test.network;
-        Departures::of(body).bar(network, body, Edition::of(network, &descriptor))
+        let departures = Departures::of(body);
+        departures.bar(network, body, departures.edition(network, &descriptor))
     }
 
     fn bar_of_timed(&self, relay: u32, period: u64) -> Option<Bar> {

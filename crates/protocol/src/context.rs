@@ -186,7 +186,7 @@ impl Context {
     }
 
     pub fn edition(&self, descriptor: &SignedDescriptor) -> Edition {
-        Edition::of(self.network(), descriptor.descriptor())
+        (self.departures).edition(self.network(), descriptor.descriptor())
     }
 
     /// What keeps an upload, other than a retirement, out of the next document.

@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanternway_format::{Height, Period, PublicKey};
-use tokio::time::Instant;
 
 use crate::Event;
+use crate::moment::Moment;
 
 /// One start by an operator, which ranks at the moment when this is made. Clones share it.
 ///
 /// An owner whose agent can't start at once, or must be replaced, [gives each](crate::Agent::continuing) the same.
 #[derive(Clone)]
 pub struct Command {
-    made: Instant,
+    made: Moment,
     memories: Arc<Mutex<BTreeMap<PublicKey, Memory>>>,
 }
 
@@ -23,7 +23,7 @@ pub(super) type Reason = fn(Period) -> Event<'static>;
 /// What a command knows of its place among one key's commands.
 #[derive(Clone, Copy)]
 pub(super) struct Memory {
-    pub started: Instant,
+    pub started: Moment,
     /// The last revision for which it got a receipt.
     pub acknowledged: Option<u32>,
     pub sighting: Option<Sighting>,
@@ -42,7 +42,7 @@ pub(super) struct Sighting {
 impl Default for Command {
     fn default() -> Self {
         Self {
-            made: Instant::now(),
+            made: Moment::now(),
             memories: Arc::default(),
         }
     }
@@ -54,7 +54,7 @@ impl Command {
         let mut memories = self.memories();
         let started = match memories.is_empty() {
             true => self.made,
-            false => Instant::now(),
+            false => Moment::now(),
         };
         *memories.entry(identity).or_insert(Memory {
             started,

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use lanternway_format::admission::{Bar, Departures, Edition, MAX_DATE_ERROR};
+use lanternway_format::admission::{Bar, Departures, MAX_DATE_ERROR};
 use lanternway_format::{
     AuthoritiesTime, Descriptor, Document, RelayCertificateError, SignedDescriptor, Standing,
     Timestamp, revision,
@@ -35,7 +35,7 @@ const LEAP: u32 = 64;
 /// Where an agent stands in its key's order.
 #[derive(Default)]
 pub(super) struct Order {
-    /// When its command started, by the authorities' last answer.
+    /// When its command started, at the earliest that the authorities' answers have put it.
     pub start: Option<AuthoritiesTime>,
     /// Whether it reached them at its start, and how many voidings there had been by then.
     pub outset: Option<(bool, u32)>,
@@ -113,7 +113,8 @@ impl Agent {
             return None;
         }
         let (network, body) = (self.trust.network(), list.body());
-        match Departures::of(body).bar(network, body, Edition::of(network, own)) {
+        let departures = Departures::of(body);
+        match departures.bar(network, body, departures.edition(network, own)) {
             Some(Bar::Floor) => Some(self.clock.now()?.revision.saturating_sub(1)),
             _ => listing::revision(list, &own.profile.identity),
         }
@@ -183,10 +184,13 @@ impl Agent {
         let since = told.saturating_sub(self.order.outset.get_or_insert(outset).1);
         // A link may return in the middle of a question, and the start must not pass the commands since.
         let age = age + heard.time.time.since(heard.when_asked);
-        self.order.start = Some(AuthoritiesTime {
+        let start = AuthoritiesTime {
             time: heard.time.time - age,
             revision: (heard.time.revision - since * step_s).saturating_sub(whole_seconds(age)),
-        });
+        };
+        // Nor must it if no clock of this machine has counted a pause since the last answer.
+        let earlier = self.order.start.filter(|it| it.time < start.time);
+        self.order.start = earlier.or(Some(start));
         self.clock.set(heard.time);
         self.unreached = heard.unreached;
         Ok(heard.time)

@@ -85,7 +85,7 @@ impl Agent {
             };
             self.heed(&document, newest, report).await?;
             self.go_by(&document);
-            // Its clock stands still while the machine sleeps.
+            // Its clock stands still while a virtual machine is saved.
             if self.now() + self.trust.network().schedule().length < document.body().valid_after {
                 let _asked_again_at_the_next_list = self.ask_time().await;
             }

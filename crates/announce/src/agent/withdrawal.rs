@@ -1,15 +1,23 @@
 //! When the agent stops uploading, so as not to undo a later command of its operator.
 
 use std::convert::Infallible;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use lanternway_format::admission::Departures;
-use lanternway_format::{Document, Height, Standing, revision};
+use lanternway_format::{Document, Height, Period, STALE_PERIODS, Standing, revision};
 
 use super::Agent;
 use super::command::{Reason, Sighting};
 use crate::clock::whole_seconds;
+use crate::published::published_through;
 use crate::{Event, listing};
+
+/// A farewell whose revision tells no time. It is from before the start if a list of that time shows it.
+struct Doubt {
+    revision: u32,
+    /// The periods of the lists that still may.
+    unseen: RangeInclusive<u64>,
+}
 
 impl Agent {
     /// Why this document ends its uploads, if it does.
@@ -68,20 +76,55 @@ impl Agent {
         if revision < self.wanted.profile.revision {
             return None;
         }
-        if revision <= now.revision.saturating_add(self.margin_s()) {
+        if !self.is_ahead(revision) {
             // It may have been signed under any lead so far.
             let age_s = now.revision.saturating_sub(revision) % whole_seconds(revision::lead_of(1));
             let is_later = age_s + self.margin_s() < whole_seconds(now.time.since(start.time));
             return is_later.then_some(Event::Withdrawn);
         }
-        // One that is ahead tells no time, so only its document does. An agent that was in touch at its start would
-        // have its receipt by now, had the farewell not been waiting for a list.
-        let round = self.trust.network().schedule().round_at(start.time);
-        let last_earlier = match self.order.outset {
+        // One that is ahead tells no time, so only its document does.
+        (document.period() > self.last_earlier()?).then_some(Event::MaybeWithdrawn)
+    }
+
+    fn is_ahead(&self, revision: u32) -> bool {
+        (self.clock.now())
+            .is_some_and(|now| revision > now.revision.saturating_add(self.margin_s()))
+    }
+
+    /// The last period whose list shows only farewells from before the start.
+    fn last_earlier(&self) -> Option<Period> {
+        let round = (self.trust.network().schedule()).round_at(self.order.start?.time);
+        Some(match self.order.outset {
+            // It would have its receipt by now, had the farewell not been waiting for a list.
             Some((true, _)) => round.next().next(),
             _ => round,
-        };
-        (document.period() > last_earlier).then_some(Event::MaybeWithdrawn)
+        })
+    }
+
+    /// What an earlier list could clear it of, if it must stand down for this one.
+    fn doubt(&self, document: &Document) -> Option<Doubt> {
+        let identity = &self.wanted.profile.identity;
+        let revision = listing::revision(document, identity).filter(|it| self.is_ahead(*it))?;
+        let parent = document.body().parent.map(|it| it.period);
+        // After an outage the parent is that list, however old.
+        let Period(last) = (parent.into_iter().chain(self.last_earlier())).min()?;
+        let unseen = last.saturating_sub(u64::from(STALE_PERIODS) + 1)..=last;
+        (self.memory().acknowledged.is_none() && !listing::is_retired(document, identity))
+            .then_some(Doubt { revision, unseen })
+    }
+
+    /// Whether the latest of those lists that the authorities give shows the farewell.
+    async fn clears(&self, doubt: &mut Doubt) -> bool {
+        for period in doubt.unseen.clone().rev() {
+            if let Some(list) =
+                published_through(&*self.transport, &self.trust, Period(period)).await
+            {
+                doubt.unseen = period + 1..=*doubt.unseen.end();
+                return listing::revision(&list, &self.wanted.profile.identity)
+                    == Some(doubt.revision);
+            }
+        }
+        false
     }
 
     /// Stands down if this document calls for that.
@@ -92,8 +135,15 @@ impl Agent {
         report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
         if let Some(why) = self.stand_down_for(document) {
-            self.remember(|it| it.stood_down = Some(why));
-            match self.stand_down(why, newest, report).await? {}
+            let Some(mut doubt) = self.doubt(document) else {
+                self.remember(|it| it.stood_down = Some(why));
+                match self.stand_down(why, newest, report).await? {}
+            };
+            // Nobody signs that a list is missing, so it asks again at each new one.
+            let mut told = None;
+            while !self.clears(&mut doubt).await {
+                self.report_next(why, &mut told, newest, report).await?;
+            }
         }
         let is_covered = self.first_coverage.is_none_or(|it| it.includes(document));
         if let Some(start) = self.order.start.filter(|_| is_covered) {
@@ -119,13 +169,24 @@ impl Agent {
     ) -> ControlFlow<T, Infallible> {
         let mut told = None;
         loop {
-            if let Some(document) = newest().filter(|document| told != Some(document.period())) {
-                told = Some(document.period());
+            self.report_next(why, &mut told, newest, report).await?;
+        }
+    }
+
+    /// Waits for a document of another period than the one last `told` of, and says why it uploads nothing.
+    async fn report_next<T>(
+        &self,
+        why: Reason,
+        told: &mut Option<Period>,
+        newest: &impl Fn() -> Option<Document>,
+        report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
+    ) -> ControlFlow<T> {
+        loop {
+            if let Some(document) = newest().filter(|it| *told != Some(it.period())) {
+                let period = *told.insert(document.period());
                 let is_retired =
                     listing::shows_retirement(&document, &self.wanted.profile.identity);
-                report(if is_retired { Event::Retired } else { why }(
-                    document.period(),
-                ))?;
+                return report(if is_retired { Event::Retired } else { why }(period));
             }
             tokio::time::sleep(self.look_interval()).await;
         }

@@ -1,5 +1,8 @@
 //! How an agent ranks its start against a farewell from another folder.
 
+use std::cell::Cell;
+
+use lanternway_format::admission::Left;
 use lanternway_format::revision;
 
 use super::world::*;
@@ -84,4 +87,127 @@ async fn an_agent_that_continues_a_command_signs_just_above_its_receipt() {
         let agent = world.agent(0).continuing(command.clone());
         assert_eq!(world.first_try(agent).await, Ok(expected));
     }
+}
+
+/// A revocation has put its key's revisions this many seconds ahead.
+const REVOKED_S: i64 = 9_000_000;
+
+/// A list that shows the farewell of these seconds, in an entry or else in a `left` line.
+fn showing(world: &World, period: u64, farewell_s: i64, is_dropped: bool) -> Document {
+    let (mut entry, period) = (testing::entry(0), Period(period));
+    let revision = world.revision(farewell_s);
+    (entry.profile.standing, entry.profile.revision) = (Standing::Leaving, revision);
+    let entries = vec![(entry.id(), revision)];
+    let listed = Vec::from_iter((!is_dropped).then_some(entry));
+    let mut body = world.net.body(period, None, listed);
+    if is_dropped {
+        body.add_left(Period(1), &[Left { period, entries }]);
+    }
+    world.net.sign(body)
+}
+
+/// It starts in period 5, and first reaches the authorities in period 9, whose list shows a farewell. They serve this
+/// earlier list, once it has stood down for so many. Returns for how many it did, unless that doesn't end.
+async fn returns_after(
+    (period, farewell_s): (u64, i64),
+    is_dropped: bool,
+    withheld_for: usize,
+) -> Option<usize> {
+    let mut world = World::new();
+    world.script = |_, seconds| match seconds <= REVOKED_S {
+        true => Answer::Conflict(REVOKED_S as u32),
+        false => GOOD,
+    };
+    let (agent, doubts) = (world.agent(0), Cell::new(0));
+    tokio::time::sleep(4 * mock::PERIOD).await;
+    let earlier = showing(&world, period, farewell_s, is_dropped);
+    let serve = || {
+        (world.earlier.lock().unwrap())
+            .extend((doubts.get() == withheld_for).then(|| earlier.clone()))
+    };
+    serve();
+    let lists = [9, 10, 11, 12].map(|it| showing(&world, it, REVOKED_S, is_dropped));
+    let newest = || Some(lists[doubts.get().min(3)].clone());
+    let report = |event: Event<'_>| {
+        match event {
+            Event::MaybeWithdrawn(_) => {
+                doubts.update(|it| it + 1);
+                serve();
+            }
+            Event::Failed { .. } => {}
+            Event::Acknowledged(..) => return ControlFlow::Break(doubts.get()),
+            other => panic!("{other:?}"),
+        }
+        ControlFlow::Continue(())
+    };
+    let outcome = agent.run_within(mock::PERIOD, newest, report).await;
+    assert!(outcome.is_some() || world.signed().iter().all(|it| *it < REVOKED_S));
+    outcome
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_key_that_was_cut_off_returns_only_if_a_list_from_its_start_shows_the_farewell() {
+    for is_dropped in [false, true] {
+        for (earlier, expected) in [
+            ((5, REVOKED_S), Some(0)),
+            // The list in use at its start was stale.
+            ((2, REVOKED_S), Some(0)),
+            ((6, REVOKED_S), None),
+            // Its operator has said farewell again since.
+            ((5, REVOKED_S - 1), None),
+        ] {
+            assert_eq!(returns_after(earlier, is_dropped, 0).await, expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn to_withhold_that_list_only_delays_its_return() {
+    assert_eq!(returns_after((5, REVOKED_S), false, 2).await, Some(2));
+}
+
+/// The authorities' time goes on for ten periods, and no clock of the agent's machine does.
+#[tokio::test(start_paused = true)]
+async fn a_pause_that_its_machine_does_not_count_leaves_a_dated_start_where_it_was() {
+    let mut world = World::new();
+    world.script = |_, seconds| match seconds {
+        ..=30 => Answer::Conflict(30),
+        _ => GOOD,
+    };
+    let failures = Cell::new(0);
+    let report = |event: Event<'_>| {
+        failures.update(|it| it + 1);
+        match event {
+            Event::Failed { .. } => *world.unnoticed.lock().unwrap() = 10 * mock::PERIOD,
+            other => return ControlFlow::Break(format!("{other:?}")),
+        }
+        ControlFlow::Continue(())
+    };
+    let list = showing(&world, 15, 30, false);
+    let newest = || (failures.get() >= 2).then(|| list.clone());
+    let outcome = world.agent(0).run(newest, report).await;
+    assert_eq!(outcome, "Withdrawn(Period(15))");
+}
+
+/// A farewell that was signed meanwhile then outranks it.
+#[tokio::test(start_paused = true)]
+async fn an_agent_whose_machine_slept_before_its_first_answer_still_ranks_at_its_start() {
+    fn sleep(world: &World) {
+        let mut unnoticed = world.unnoticed.lock().unwrap();
+        lanternway_announce::pretend_to_sleep(10 * mock::PERIOD - *unnoticed);
+        *unnoticed = 10 * mock::PERIOD;
+    }
+    let world = World::new();
+    let agent = world.agent(0);
+    sleep(&world);
+    assert_eq!(world.first_try(agent).await, Ok(0));
+
+    // It falls asleep in the middle of its question.
+    let mut world = World::new();
+    world.reached = &[0];
+    world.passing = |world, _, seat, nonce| {
+        sleep(world);
+        Some(world.tell(seat, nonce))
+    };
+    assert_eq!(world.outcome().await, Ok(0));
 }

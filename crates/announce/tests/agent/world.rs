@@ -15,6 +15,8 @@ pub struct World {
     pub net: TestNetwork,
     /// The true time, which this machine's clock doesn't show, at the start.
     pub start: (Timestamp, Instant),
+    /// Time that has passed while the runtime's clock stood still.
+    pub unnoticed: Arc<Mutex<Duration>>,
     /// How many seconds each seat's answer is ahead, if it tells the time.
     pub ahead_s: [Option<i64>; 9],
     /// Those that the agent reaches.
@@ -24,6 +26,8 @@ pub struct World {
     /// The answer to an upload, by seat and by how far its revision is from the start.
     pub script: fn(u16, i64) -> Answer,
     pub published: Option<Document>,
+    /// Lists from before that one, which they still serve.
+    pub earlier: Arc<Mutex<Vec<Document>>>,
     pub lead_s: u32,
     /// Each upload, with the true time at which it came.
     pub uploads: Arc<Mutex<Vec<(Descriptor, Timestamp)>>>,
@@ -39,18 +43,20 @@ impl World {
         Self {
             net: mock::network(time - 4 * mock::PERIOD),
             start: (time, Instant::now()),
+            unnoticed: Arc::default(),
             ahead_s: [Some(0); 9],
             reached: &[0, 1, 2, 3, 4, 5, 6, 7, 8],
             passing: |world, _, seat, nonce| Some(world.tell(seat, nonce)),
             script: |_, _| GOOD,
             published: None,
+            earlier: Arc::default(),
             lead_s: 0,
             uploads: Arc::default(),
         }
     }
 
     pub fn now(&self) -> Timestamp {
-        self.start.0 + self.start.1.elapsed()
+        self.start.0 + self.start.1.elapsed() + *self.unnoticed.lock().unwrap()
     }
 
     /// The revision of this many seconds after the start.
@@ -121,6 +127,21 @@ impl World {
         };
         mock::testimony(&self.net, seat, own, list.map(|it| it.id()))
             .or_else(|| mock::about_list(list, path))
+            .or_else(|| self.about_earlier(path))
+    }
+
+    fn about_earlier(&self, path: &str) -> Option<mock::Reply> {
+        let part = |list: &Document| match list.period().0 {
+            it if path == wire::document_path(it) => Some(list.text().to_vec()),
+            it if path == wire::annex_path(it) => Some(list.annex_text()),
+            _ => None,
+        };
+        match self.earlier.lock().unwrap().iter().find_map(part) {
+            Some(bytes) => Some(Response::new(bytes.into())),
+            None => path
+                .starts_with("/v1/document/")
+                .then(|| mock::refusal(404)),
+        }
     }
 
     /// An agent whose folder has this revision.

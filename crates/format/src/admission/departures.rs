@@ -4,10 +4,10 @@
 //! Only the first may be admitted. So the annex names the last revision of each dropped entry, and says how far back
 //! that memory reaches. All of it is in the annex's room to grow, which readers of earlier releases carry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    Body, Descriptor, Fingerprint, Height, Network, Period, Timestamp, descriptor,
+    Body, Descriptor, Fingerprint, Height, Network, Period, Timestamp, VoidPeriods, descriptor,
     limits::MAX_LINE_BYTES, revision,
 };
 
@@ -79,6 +79,8 @@ impl Body {
 pub struct Departures {
     since: Period,
     revisions: BTreeMap<Fingerprint, u32>,
+    /// Revisions keep the lead of these, though a network file loses one that is undone.
+    voidings: BTreeSet<VoidPeriods>,
 }
 
 /// What places a descriptor among its key's others.
@@ -90,17 +92,6 @@ pub struct Edition {
     pub revision: u32,
     /// When it was signed. A counter has only its date to tell.
     pub signed: Timestamp,
-}
-
-impl Edition {
-    /// That of this descriptor.
-    pub fn of(network: &Network, descriptor: &Descriptor) -> Self {
-        Self {
-            relay: descriptor.profile.identity.id(),
-            revision: descriptor.profile.revision,
-            signed: descriptor::signed_at(network, descriptor).unwrap_or(descriptor.published),
-        }
-    }
 }
 
 /// Why a document leaves no place for a descriptor.
@@ -123,7 +114,22 @@ impl Departures {
             *known = revision.max(*known);
         }
         let since = body.left_since().unwrap_or(body.period);
-        Self { since, revisions }
+        Self {
+            since,
+            revisions,
+            voidings: body.past_voidings(),
+        }
+    }
+
+    /// What places this descriptor.
+    pub fn edition(&self, network: &Network, descriptor: &Descriptor) -> Edition {
+        let unnamed = (network.file().void.iter()).filter(|it| !self.voidings.contains(it));
+        let lead = revision::lead_of(self.voidings.len() + unnamed.count());
+        Edition {
+            relay: descriptor.profile.identity.id(),
+            revision: descriptor.profile.revision,
+            signed: descriptor::signed_at(lead, descriptor).unwrap_or(descriptor.published),
+        }
     }
 
     /// The highest revision that a key is known to have been dropped with.

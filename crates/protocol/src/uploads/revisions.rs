@@ -14,7 +14,7 @@ use lanternway_format::{
     Body, DescriptorError, Digest, Fingerprint, Height, SignedDescriptor, Standing, admission::Bar,
     revision,
 };
-use lanternway_merge::{is_expired, outlasts_a_certificate};
+use lanternway_merge::{is_expired, outlasts_a_certificate, revision_lead};
 
 use crate::{UploadError, context::Context};
 
@@ -47,7 +47,7 @@ pub(super) fn key(descriptor: &SignedDescriptor) -> Key {
 
 /// What a refusal names when only the present time will do.
 fn just_now(cx: &Context) -> u32 {
-    revision::at(cx.now.wall + revision::lead(cx.network())) - 1
+    revision::at(cx.now.wall + revision_lead(cx.network(), cx.newest_body())) - 1
 }
 
 /// Refuses what may bring back an entry that has been dropped, or has no place in time at all.

@@ -1,8 +1,8 @@
 //! Nothing displaces an acknowledged upload that was signed before it, since a revision is the authorities' time.
 
 use lanternway_format::{
-    Body, DescriptorError, Entry, Profile, Seat, SignedDescriptor, Standing, Timestamp, revision,
-    testing,
+    Body, DescriptorError, Entry, Period, Profile, Seat, SignedDescriptor, Standing, Timestamp,
+    VoidPeriods, revision, testing,
 };
 use lanternway_protocol::{Input, Message, StoragePlace, UploadError, message::Batch};
 
@@ -151,6 +151,27 @@ fn an_unlisted_keys_revision_is_taken_down_to_the_floor_and_its_refusal_names_th
         assert_eq!(rig.accepts(&rig.revision(2, old)), is_taken);
         assert_eq!(rig.upload(&rig.revision(3, old)).err(), refusal);
         assert!(rig.accepts(&rig.revision(1, old)), "its entry judges it");
+    }
+}
+
+/// The list remembers the voiding, and no network file has it any more.
+#[test]
+fn the_floor_and_the_present_keep_the_lead_of_a_voiding_that_was_undone() {
+    let lead = revision::lead_of(1);
+    for (age, is_taken) in [(12 * PERIOD, true), (12 * PERIOD + secs(1), false)] {
+        let mut rig = Rig::with(|body| {
+            list_counted(body, [1]);
+            body.merge_version = 8;
+            let (first, last) = (Period(900), Period(900));
+            body.add_past_voidings(&[VoidPeriods { first, last }].into());
+        });
+        let signed = rig.newest().body().valid_after - age;
+        let old = rig.descriptor(2, |it| {
+            (it.published, it.profile.revision) = (signed, revision::at(signed + lead));
+        });
+        let known = revision::at(rig.time() + lead) - 1;
+        let refusal = (!is_taken).then_some(UploadError::Revision { known });
+        assert_eq!(rig.upload(&old).err(), refusal);
     }
 }
 
