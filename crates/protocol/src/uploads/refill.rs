@@ -5,8 +5,12 @@
 //!
 //! It takes only what its own list shows, with the relay's signature. That is at most one upload of each key from each
 //! peer, and none that could displace another. It asks between rounds, and no vote or stamp waits for an answer.
+//!
+//! That takes minutes in a large network, so the highest revisions come first. A voiding takes back only the latest
+//! lists, and a command that has ended, such as a farewell, has the time as its revision and nobody to upload it again.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Bound::{Excluded, Unbounded},
     time::Duration,
@@ -26,6 +30,9 @@ use crate::{
 /// So many certificates of the largest descriptors fit in a small message.
 const KEYS_IN_A_PAGE: usize = 32;
 
+/// A key, in the order of asking.
+type Place = (Reverse<Option<u32>>, Fingerprint);
+
 /// It runs for as long as its record is stored.
 #[derive(Default)]
 pub(crate) struct Refill(Option<Progress>);
@@ -35,10 +42,10 @@ struct Progress {
     /// The peers that have been asked for every key. Only this is stored.
     done: BTreeSet<PublicKey>,
     /// The last key that each of the others has answered for.
-    answered: BTreeMap<PublicKey, Fingerprint>,
-    asked: BTreeMap<PublicKey, Vec<Fingerprint>>,
+    answered: BTreeMap<PublicKey, Place>,
+    asked: BTreeMap<PublicKey, Vec<Place>>,
     /// The keys that we lack an upload of, by the list of this period.
-    lacking: (Period, BTreeSet<Fingerprint>),
+    lacking: (Period, BTreeSet<Place>),
     turn: usize,
     next_turn: Duration,
 }
@@ -76,7 +83,10 @@ impl Refill {
             reserve
                 .proven_keys(cx)
                 .for_each(|it| _ = lacking.remove(&it));
-            progress.lacking = (body.period, lacking);
+            progress.lacking = (
+                body.period,
+                lacking.into_iter().map(|it| place(cx, it)).collect(),
+            );
         }
         let mut peers = cx.peers();
         peers.retain(|it| !progress.done.contains(it));
@@ -93,8 +103,9 @@ impl Refill {
             progress.done.insert(peer);
             return effects.store(REFILL, &progress.done);
         }
-        progress.asked.insert(peer, keys.clone());
-        effects.send_after(Mark::NONE, &[peer], Message::AskReserve(keys));
+        let question = Message::AskReserve(keys.iter().map(|(_, id)| *id).collect());
+        progress.asked.insert(peer, keys);
+        effects.send_after(Mark::NONE, &[peer], question);
     }
 
     /// The answer to a peer's question, which names the last key that it is for.
@@ -115,12 +126,12 @@ impl Refill {
         certificates: Vec<Certificate>,
     ) {
         let Some(progress) = &mut self.0 else { return };
-        let asked = progress.asked.remove(&from);
-        let Some(keys) = asked.filter(|it| it.last() == Some(&last)) else {
+        let asked = progress.asked.remove(&from).unwrap_or_default();
+        let Some(last) = asked.last().filter(|(_, id)| *id == last) else {
             return;
         };
-        progress.answered.insert(from, last);
-        let mut keys = BTreeSet::from_iter(keys);
+        progress.answered.insert(from, *last);
+        let mut keys = BTreeSet::from_iter(asked.iter().map(|(_, id)| *id));
         for certificate in certificates.into_iter().take(KEYS_IN_A_PAGE) {
             // The peer may know of a committee, or have a list, that we don't.
             let Ok(certified) = Certified::unchecked(&certificate, cx.committee.quorum()) else {
@@ -140,7 +151,10 @@ impl Refill {
             }
             // Old keys can forge a certificate whose date puts it below the floor, so only a proven one ends the search.
             for (_, proven) in signed.iter().filter(|it| certified.proves(cx, *it.0)) {
-                progress.lacking.1.remove(&proven.profile().identity.id());
+                progress
+                    .lacking
+                    .1
+                    .remove(&place(cx, proven.profile().identity.id()));
             }
             let kept = (certified.certificate().clone())
                 .carrying(signed.keys().copied().collect())
@@ -148,6 +162,11 @@ impl Refill {
             reserve.refill(cx, effects, &held.undone, kept);
         }
     }
+}
+
+fn place(cx: &Context, id: Fingerprint) -> Place {
+    let listed = (cx.newest_body()).and_then(|body| Some(body.find(id)?.profile.revision));
+    (Reverse(listed.or(cx.departures.revision(id))), id)
 }
 
 /// Whether it is the very upload that the list has for its key, and no twin of that.

@@ -15,6 +15,32 @@ fn asking() -> Rig {
     rig
 }
 
+#[test]
+fn it_asks_first_for_the_latest_uploads_and_in_the_end_for_all() {
+    let mut rig = Rig::with(|body| {
+        list(body, 0..100);
+        for (later, entry) in (0..).zip(&mut body.entries) {
+            entry.profile.revision += later;
+        }
+    });
+    rig.restart_without(&[Disk, Journal]);
+    rig.pass(2);
+    rig.restart();
+    let mut asked = Vec::new();
+    for _ in 0..60 {
+        rig.forget();
+        rig.wait(RESEND);
+        if let Some(keys) = find!(rig.sent(1), Message::AskReserve(keys) => keys) {
+            let (last, certificates) = (*keys.last().unwrap(), Vec::new());
+            rig.hear(1, Message::Reserve { last, certificates })
+                .unwrap();
+            asked.extend(keys);
+        }
+    }
+    let listed = rig.newest().body().entries.clone();
+    assert!(asked.into_iter().eq(listed.iter().rev().map(|it| it.id())));
+}
+
 /// Returns how many certificates it has afterwards.
 fn give(rig: &mut Rig, seat: u8, certificate: Certificate) -> usize {
     let (last, certificates) = (testing::entry(1).id(), vec![certificate]);

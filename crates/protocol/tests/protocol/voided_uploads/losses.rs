@@ -118,3 +118,25 @@ fn a_listed_upload_outlasts_a_voiding_though_all_have_lost_their_disks_in_turn()
     next_document(&mut nine, 2);
     assert_eq!(shown(&nine, &uploads), [true; 2], "an upload is lost");
 }
+
+/// Each disk is lost as soon as the last authority that lost one has caught up, which is before its refill.
+#[test]
+#[should_panic(expected = "an upload is lost")]
+fn so_it_does_if_they_have_lost_them_faster_than_a_refill() {
+    let mut nine = after_a_document();
+    let last_true = nine.newest(0);
+    let first = go_ahead(&mut nine, 60);
+    let uploads = promise(&mut nine);
+    // As if the refill were busy with thousands of other keys.
+    nine.lose(|_, _, message| matches!(message, Message::Reserve { .. }));
+    for host in 0..9 {
+        nine.wipe(host);
+        nine.pass(2);
+        nine.hosts[host].documents.insert(0, last_true.clone());
+    }
+    nine.lose(|_, _, _| false);
+    nine.excuse(&[Check::ReceiptHonoured]);
+    void_from(&mut nine, first);
+    next_document(&mut nine, 2);
+    assert_eq!(shown(&nine, &uploads), [true; 2], "an upload is lost");
+}
