@@ -12,4 +12,4 @@ Two more leads on those steps were right, and changed only the manual. If the tr
 
 **Tests.** `an_upload_from_a_stall_outlasts_a_lost_disk_only_if_the_stall_is_voided_too` has both spans, and `the_runbook_ends_a_rival_chain` has the refusal.
 
-**What is left.** Nothing checks that operators really stop within three periods of the last void one.
+**What was left.** Nothing checked that operators really stop within three periods of the last void one. [A start does now](a-late-stop-left-uploads-outside-a-voiding.md).

@@ -7,11 +7,15 @@ use std::path::{Path, PathBuf};
 
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{Network, Period, VoidPeriods};
+use lanternway_protocol::stamped_after_void;
 use lanternway_server::Archive;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use crate::{Config, store::DOCUMENTS_FOLDER};
+use crate::{
+    Config,
+    store::{DOCUMENTS_FOLDER, Store},
+};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Voids {
@@ -30,7 +34,8 @@ pub fn check(keys: &Path, network: &Network, network_file: &Path) -> Result<(), 
     Err(FileError::new(network_file, cause))
 }
 
-/// Refuses a new voiding that leaves a stored document which builds on a void one. The next round would build on that.
+/// Refuses a new voiding that ends before something that builds on a void document. The next round would build on
+/// such a document, and such an upload could be lost.
 pub fn check_is_whole(config: &Config, network: &Network) -> Result<(), FileError> {
     let known = read(&config.keys).void;
     if network.file().void.iter().all(|it| known.contains(it)) {
@@ -43,13 +48,30 @@ pub fn check_is_whole(config: &Config, network: &Network) -> Result<(), FileErro
                 .is_some_and(|it| !known.contains(it))
     };
     let stored = Archive::parents_in(&config.data_dir.join(DOCUMENTS_FOLDER), network);
-    let Some((period, parent)) = stored.into_iter().find(is_left) else {
+    let refusal = |cause: String| {
+        let cause = format!(
+            "it voids {cause}. Have all operators stop, and run `lanternway network void` again with a later --last"
+        );
+        Err(FileError::new(&config.network, cause))
+    };
+    if let Some((period, parent)) = stored.iter().copied().find(is_left) {
+        return refusal(format!(
+            "period {parent} and not period {period}, whose list builds on that one"
+        ));
+    }
+    let newest = stored.iter().map(|(period, _)| *period).max();
+    let Some(void) =
+        (newest.and_then(|it| network.void_around(it))).filter(|it| !known.contains(it))
+    else {
         return Ok(());
     };
-    let cause = format!(
-        "it voids period {parent} and not period {period}, whose list builds on that one. Have all operators stop, and run `lanternway network void` again with a later --last"
-    );
-    Err(FileError::new(&config.network, cause))
+    match stamped_after_void(&Store::peek(config)?, network, *void) {
+        Ok(Some(period)) => refusal(format!(
+            "the newest list and not period {period}, in which an upload was stamped that could then be lost"
+        )),
+        // The start itself names a record that can't be read.
+        Ok(None) | Err(_) => Ok(()),
+    }
 }
 
 /// Stores those of the network file that it runs by, which has passed the [`check`].

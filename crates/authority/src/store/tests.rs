@@ -1,10 +1,14 @@
+use lanternway_format::{Epoch, Period, VoidPeriods, binary, testing::TestNetwork};
 use lanternway_net::Clock;
 use lanternway_protocol::REVOCATIONS_KEY;
+use lanternway_protocol::message::{Batch, Certificate};
+use lanternway_server::Archive;
 use std::{fs, fs::File, path::PathBuf};
 
 use tempfile::TempDir;
 
 use super::*;
+use crate::files::voids;
 
 pub const NETWORK: Digest = Digest([1; 32]);
 pub const IDENTITY: PublicKey = PublicKey([2; 32]);
@@ -221,6 +225,67 @@ fn nothing_is_written_once_another_host_has_taken_a_folder() {
         drop(store);
         assert_eq!(folders.surviving_places(), []);
     }
+}
+
+/// Where locks don't reach other hosts, the earlier one goes on until it finds another name. The start would miss what
+/// it wrote between the reading and that.
+#[test]
+fn a_start_writes_its_name_into_both_folders_before_it_reads_them() {
+    let folders = Folders::new();
+    folders.run();
+    let config = &folders.config;
+    let names = || [&config.keys, &config.data_dir].map(|it| fs::read(it.join(".in-use")).unwrap());
+    let before = names();
+    let _claimed = claim_all(
+        config,
+        config.runtime_dir.as_ref().unwrap(),
+        NETWORK,
+        IDENTITY,
+    )
+    .unwrap();
+    assert!(names().iter().zip(&before).all(|(new, old)| new != old));
+}
+
+#[test]
+fn a_voiding_of_the_newest_list_is_refused_if_an_upload_was_stamped_too_long_after_it() {
+    let (folders, length) = (Folders::new(), Duration::from_secs(60));
+    let (config, genesis) = (&folders.config, Clock::system().now() - 30 * length);
+    let net = TestNetwork::new(genesis, length);
+    let header = net
+        .receipt_in(Epoch(0), Digest::default(), Period(20), 0)
+        .batch;
+    let certificate = Certificate {
+        batch: Batch {
+            header,
+            descriptors: Vec::new(),
+        },
+        acceptances: Vec::new(),
+    };
+    let stamped = Change {
+        value: Some(binary::seal(&certificate).into()),
+        ..change(StoragePlace::Disk, "certificate-1", None)
+    };
+    folders.open().unwrap().0.apply(&[stamped]).unwrap();
+    let documents = config.data_dir.join(DOCUMENTS_FOLDER);
+    let archive = Archive::open(&documents, &net.network, Clock::system()).unwrap();
+    let parent = net.sign(net.body(Period(9), None, Vec::new()));
+    let newest = net.sign(net.body(Period(10), Some(&parent), Vec::new()));
+    for list in [parent, newest] {
+        assert!(archive.insert(list).unwrap());
+    }
+    let refusal = |first, last| {
+        let (first, last) = (Period(first), Period(last));
+        let new = TestNetwork::with(genesis, length, |it| {
+            it.void.push(VoidPeriods { first, last })
+        });
+        voids::check_is_whole(config, &new.network).err()
+    };
+    let cause = refusal(10, 15).unwrap().cause;
+    assert!(
+        cause.contains("not period 20, in which an upload was stamped"),
+        "{cause}"
+    );
+    assert!(refusal(10, 16).is_none() && refusal(11, 15).is_none());
 }
 
 #[test]

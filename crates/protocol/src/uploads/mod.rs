@@ -73,7 +73,7 @@ pub(crate) use dates::may_recover;
 pub(crate) use holdings::Holdings;
 pub(crate) use lacking::Lacking;
 pub(crate) use proof::{Bundle, Proof};
-pub use reserve::reserve_void_evidence;
+pub use reserve::{reserve_void_evidence, stamped_after_void};
 pub(crate) use share::{Backlog, Rate};
 pub use tickets::MAX_PROBES_OF_AN_ORIGIN;
 pub(crate) use undone::Undone;

@@ -18,6 +18,7 @@ use std::{
 use bytes::Bytes;
 use lanternway_format::{
     Body, Digest, Fingerprint, Height, Network, Period, Profile, Seat, SignedDescriptor, Standing,
+    VoidPeriods,
     admission::Edition,
     binary::{self, BinaryError},
     limits::MAX_RETIRED,
@@ -422,6 +423,21 @@ impl Lot {
 
 fn record_of(period: Period, certificate: &Certificate) -> Record {
     RESERVE.of(format_args!("{period}-{}", Digest::of_value(certificate)))
+}
+
+/// The latest period of a stamped batch that is too long after these void periods to be [dated](lanternway_format::Voidings) by them.
+///
+/// An authority whose newest document they make void must not start with one. The batch's height counts void documents,
+/// so no peer would take it in catching up, and a receipt would not outlast lost disks.
+pub fn stamped_after_void(
+    stored: &Stored,
+    network: &Network,
+    void: VoidPeriods,
+) -> Result<Option<Period>, StartError> {
+    let stamped = records::read_all::<Certificate>(stored, STAMPED)?;
+    let dates = stamped.iter().map(|(_, it)| Date::of(&it.batch.header));
+    let late = dates.filter(|it| it.period > void.last_batch() && !it.may_follow_void(network));
+    Ok(late.map(|it| it.period).max())
 }
 
 /// For a driver that keeps the evidence of these periods: adds its certificates to the reserve, if this start voids them.

@@ -64,7 +64,13 @@ impl Folders {
     }
 
     fn label_journal(&self) -> Label {
-        claim_all(&self.config, self.journal().parent().unwrap()).unwrap();
+        claim_all(
+            &self.config,
+            self.journal().parent().unwrap(),
+            NETWORK,
+            IDENTITY,
+        )
+        .unwrap();
         let label = Label {
             network: NETWORK,
             identity: IDENTITY,

@@ -1,5 +1,8 @@
 //! Uploads get receipts while two chains stop publication, on top of documents that are then voided.
 
+use lanternway_format::VoidPeriods;
+use lanternway_protocol::stamped_after_void;
+
 use super::*;
 
 /// Six documents are followed by six periods without one, and operators void the first so many of those twelve.
@@ -14,10 +17,20 @@ fn recovers_an_upload_from_the_stall(voided: u64) -> bool {
     let upload = descriptor(&nine, 2, |_| {});
     assert!(nine.upload_to(&[0], &upload)[0].is_ok());
     nine.split(&[ALL]);
-    nine.void(
+    let (first, last) = (
         last_true.period().next(),
         Period(last_true.period().0 + voided),
     );
+    for holder in [0, 4, 5, 6] {
+        let (stored, void) = (&nine.hosts[holder].stored, VoidPeriods { first, last });
+        let late = stamped_after_void(stored, &nine.net.network, void).unwrap();
+        assert_eq!(
+            late.is_some(),
+            voided < 12,
+            "whether its driver refuses to start"
+        );
+    }
+    nine.void(first, last);
     if voided < 12 {
         nine.excuse(&[Check::ReceiptHonoured]);
     }
@@ -30,7 +43,7 @@ fn recovers_an_upload_from_the_stall(voided: u64) -> bool {
     nine.newest(0).body().supersedes(upload.profile())
 }
 
-/// `network void --rival-chain` refuses the shorter span.
+/// `network void --rival-chain` refuses the shorter span, and so does each holder's start.
 #[test]
 #[ignore = "long"]
 fn an_upload_from_a_stall_outlasts_a_lost_disk_only_if_the_stall_is_voided_too() {
