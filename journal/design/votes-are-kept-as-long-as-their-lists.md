@@ -2,7 +2,7 @@
 
 **Problem.** Authorities dropped votes after 48 lists, and an archive planned to fetch them within the same 48. With no slack, [a liar that was asked first](../bugs/nine-sources-sent-the-same-votes.md) or a broken download lost the oldest for good. Two changes of the archive's schedule had made that worse.
 
-**Decision.** Authorities keep votes for 168 lists, as they keep the lists. The archive still aims at 48, and what it has let pass that time comes first for as long as it is kept. It owes the votes of the 48 periods before its first start, and all later ones.
+**Decision.** Authorities keep votes for 168 lists, as they keep the lists. The archive still aims at 48, and what it has let pass that time comes first for as long as it is kept. It owes the votes of the 48 periods before its first start, and all later ones. ([It now owes all that are kept](../bugs/a-new-archive-let-the-oldest-votes-expire.md).)
 
 ## Size
 

@@ -5,9 +5,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternway_format::{Document, DocumentId, Period, Timestamp, Trust};
+use lanternway_format::{Document, Period, Timestamp, Trust};
 use lanternway_net::{Backoff, Endpoint, system_time};
-use lanternway_protocol::Evidence;
 use lanternway_server::HISTORY_DOCUMENTS;
 use tokio::time::Instant;
 
@@ -35,8 +34,6 @@ pub struct Progress {
     catalog: Arc<Catalog>,
     /// Those of `catalog`.
     gaps: Vec<Gap>,
-    /// The oldest period whose votes were due when this run had its first list.
-    first_due: Option<Period>,
     searches: HashMap<Want, Search>,
     turns: Turns,
     /// How many of each source's requests have failed since it last answered one.
@@ -67,7 +64,6 @@ impl Progress {
             tick,
             catalog: Arc::default(),
             gaps: Vec::new(),
-            first_due: None,
             searches: HashMap::new(),
             turns: Turns::default(),
             failures: HashMap::new(),
@@ -87,21 +83,7 @@ impl Progress {
     /// Takes note of what the store has now.
     pub fn follow(&mut self, catalog: Arc<Catalog>) {
         if !Arc::ptr_eq(&self.catalog, &catalog) {
-            let oldest_due = |newest: DocumentId| {
-                Period(
-                    newest
-                        .period
-                        .next()
-                        .0
-                        .saturating_sub(Evidence::DUE_LISTS as u64),
-                )
-            };
-            self.first_due = self.first_due.or(catalog.newest().map(oldest_due));
-            self.gaps = gaps(
-                &catalog,
-                self.trust.network(),
-                self.first_due.unwrap_or_default(),
-            );
+            self.gaps = gaps(&catalog, self.trust.network());
             self.searches.retain(|want, _| !want.is_met(&catalog));
             self.catalog = catalog;
         }

@@ -20,8 +20,8 @@ pub enum Want {
 #[derive(Clone, Copy)]
 pub struct Gap {
     pub want: Want,
-    /// After how many more lists it is due. `None` if the authorities should have dropped it, and for votes that
-    /// were past their time before the archive began. Those are fetched when nothing else is due.
+    /// After how many more lists it is due. `None` if the authorities should have dropped it. Those are fetched
+    /// when nothing else is due.
     pub lists_left: Option<usize>,
 }
 
@@ -51,15 +51,12 @@ impl Want {
         chain.len() - chain.partition_point(|it| it.period <= self.period())
     }
 
-    fn lists_left(self, catalog: &Catalog, owed_from: Period) -> Option<usize> {
+    fn lists_left(self, catalog: &Catalog) -> Option<usize> {
         let left = |kept: usize| kept.checked_sub(self.later_lists(catalog) + 1);
         match self {
             // Once they are overdue, they come first for as long as they are kept. So a liar that holds up a download,
             // or a link that breaks, costs no votes.
-            Self::VotesOf(list) if owed_from <= list.period => {
-                left(HISTORY_DOCUMENTS).and(left(Evidence::DUE_LISTS).or(Some(0)))
-            }
-            Self::VotesOf(_) => left(Evidence::DUE_LISTS),
+            Self::VotesOf(_) => left(HISTORY_DOCUMENTS).and(left(Evidence::DUE_LISTS).or(Some(0))),
             // Older votes wait behind it, and nothing says how old they are.
             Self::ParentOf(_) => left(HISTORY_DOCUMENTS).and(Some(0)),
             Self::Skipped(_) => left(HISTORY_DOCUMENTS),
@@ -79,9 +76,7 @@ impl fmt::Display for Want {
 }
 
 /// Those that are due first come first. The rest follow, the newest first.
-///
-/// Votes are owed from the oldest that are held, or else from those that were the `first_due` in this run.
-pub fn gaps(catalog: &Catalog, network: &Network, first_due: Period) -> Vec<Gap> {
+pub fn gaps(catalog: &Catalog, network: &Network) -> Vec<Gap> {
     // Votes are differences from the parent, so nothing can be made of them without it.
     let of_list = |list| match catalog.lacks_parent(list) {
         true => Want::ParentOf(list),
@@ -98,11 +93,9 @@ pub fn gaps(catalog: &Catalog, network: &Network, first_due: Period) -> Vec<Gap>
     let skipped = catalog.chain().iter().rev().flat_map(skipped_by);
     let skipped = skipped.filter(|period| !network.is_void(*period));
     let wants = (catalog.lists().rev().map(of_list)).chain(skipped.map(Want::Skipped));
-    let first_held = catalog.lists().find(|it| catalog.has_votes(*it));
-    let owed_from = first_held.map_or(first_due, |it| it.period.min(first_due));
     let mut gaps = Vec::from_iter(wants.filter(|it| !it.is_met(catalog)).map(|want| Gap {
         want,
-        lists_left: want.lists_left(catalog, owed_from),
+        lists_left: want.lists_left(catalog),
     }));
     gaps.sort_by_key(|gap| {
         let is_votes = matches!(gap.want, Want::VotesOf(_));

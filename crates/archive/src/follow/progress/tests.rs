@@ -16,9 +16,9 @@ fn network() -> TestNetwork {
     })
 }
 
-/// An archive with the lists of periods 1 to 60 and no votes, and its sources.
+/// An archive with the lists of periods 1 to 48 and no votes, so that the first's are just due, and its sources.
 fn without_votes() -> (Progress, Vec<Endpoint>) {
-    with_votes_of(60, None)
+    with_votes_of(48, None)
 }
 
 /// The same for so many lists, and perhaps the votes of one.
@@ -51,7 +51,7 @@ fn miss_all(progress: &mut Progress, source: &Endpoint, is_denial: bool, now: In
 
 #[test]
 fn votes_that_expire_first_are_asked_for_first_however_often_that_has_failed() {
-    let ((mut progress, sources), now) = (without_votes(), Instant::now());
+    let ((mut progress, sources), now) = (with_votes_of(180, None), Instant::now());
     for _ in 0..20 {
         miss_all(&mut progress, &sources[0], false, now);
         miss_all(&mut progress, &sources[1], true, now);
@@ -62,9 +62,9 @@ fn votes_that_expire_first_are_asked_for_first_however_often_that_has_failed() {
             .into_iter()
             .map(|gap| gap.want.period().0)
     };
-    assert!(due(&sources[0], now).eq((13..=60).chain((1..=12).rev())));
+    assert!(due(&sources[0], now).eq((13..=180).chain((1..=12).rev())));
     assert_eq!(due(&sources[1], now).count(), 0);
-    assert!(due(&sources[1], now + PERIOD).eq(13..=60));
+    assert!(due(&sources[1], now + PERIOD).eq(13..=180));
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn slow_sources_hold_up_others_once_and_briefly() {
 
 #[test]
 fn votes_are_overdue_until_a_quorum_has_denied_having_them() {
-    let ((mut progress, sources), now) = (without_votes(), Instant::now());
+    let ((mut progress, sources), now) = (with_votes_of(60, None), Instant::now());
     for source in &sources {
         miss_all(&mut progress, source, false, now);
     }
@@ -187,7 +187,7 @@ fn a_stall_is_no_sign_of_a_slow_link() {
 
 #[test]
 fn a_source_that_is_down_keeps_no_search_open_until_it_answers_again() {
-    let ((mut progress, sources), now) = (without_votes(), Instant::now());
+    let ((mut progress, sources), now) = (with_votes_of(60, None), Instant::now());
     for source in &sources[1..] {
         miss_all(&mut progress, source, true, now);
     }

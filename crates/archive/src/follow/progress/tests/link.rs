@@ -150,17 +150,33 @@ fn a_liar_makes_no_votes_expire_while_a_slow_link_catches_up() {
     assert!(delays_if_kept(48, 100, 46, 1, |_| 0.4).contains(&None));
 }
 
+/// Which of the first 330 lists' votes an archive never gets, if it starts a week behind.
+fn lost_by_a_new_archive(liars: usize, load: f64) -> Vec<usize> {
+    let delays = delays_if_kept(HISTORY_DOCUMENTS as u32, 500, 168, liars, |_| load);
+    Vec::from_iter((1..=330).filter(|period| delays[period - 1].is_none()))
+}
+
 #[test]
 #[ignore = "long"]
-fn two_liars_cost_no_votes_that_were_due_at_the_start_on_a_link_with_a_tenth_to_spare() {
-    let delays = delays_if_kept(HISTORY_DOCUMENTS as u32, 400, 168, 2, |_| 0.9);
-    assert_within(60, &delays[120..330]);
+fn a_new_archive_on_a_slow_link_gets_all_votes_that_were_still_kept_when_it_began() {
+    for load in [0.4, 0.9] {
+        assert_eq!(lost_by_a_new_archive(0, load), [0; 0]);
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn two_liars_cost_it_only_the_two_oldest_on_a_link_with_a_tenth_to_spare() {
+    let lost = lost_by_a_new_archive(2, 0.9);
+    assert!(lost.iter().all(|period| *period <= 2), "{lost:?}");
 }
 
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "votes have expired")]
-fn a_new_archive_on_a_slow_link_gets_all_votes_that_were_still_kept_when_it_began() {
-    let delays = delays_if_kept(HISTORY_DOCUMENTS as u32, 300, 168, 1, |_| 0.4);
-    assert!(!delays.contains(&None), "votes have expired");
+fn a_liar_costs_a_new_archive_on_a_slow_link_not_even_the_oldest_votes() {
+    assert!(
+        lost_by_a_new_archive(1, 0.4).is_empty(),
+        "votes have expired"
+    );
 }
