@@ -11,7 +11,8 @@ It was left open by [the first fix](a-scanner-blamed-relays-for-its-own-line.md)
 | Run a witness beside every relay | Twice the traffic, and a download that is under way outlives a fault that fails a new connection. Reasoned only |
 | Run the relay again, and throw away a trial whose runs differ | A relay could put off its result for ever, and hold up a first pass. Reasoned only |
 | Run it again, and take that result | A relay could fail once to get a warning, and then shed its load. Reasoned only |
-| **The same, but the second run can't exceed its figure** | Chosen |
+| The same, but the second run can't exceed its second best result | Built first. That is below its weight while it has few results, so a good second run could cost it that weight. `three_bad_results_in_five_cost_nothing_and_one_good_one_earns_nothing` failed in 3 runs of 20 |
+| **The same, but it can't exceed what the file gives it** | Chosen |
 
 **Fix.** A bad result counts only if two runs give one, each with its witnesses. That also covers the end of an outage, so the scanner's memory of faults is gone. Forgetting one relay's old results no longer walks through all.
 

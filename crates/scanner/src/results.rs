@@ -59,10 +59,9 @@ impl Results {
         !self.relays.values().any(|it| it.is_recent(now))
     }
 
-    /// The relay's second best result, or its only one, if those count. The best may have been luck.
-    pub fn figure(&self, relay: &PublicKey, now: Timestamp) -> Option<u32> {
-        let record = self.relays.get(relay).filter(|it| it.counts(now));
-        record.map(|it| it.ranked(usize::from(it.rates.len() > 1)))
+    /// The relay's results, if they count.
+    pub fn of(&self, relay: &PublicKey, now: Timestamp) -> Option<&Record> {
+        self.relays.get(relay).filter(|it| it.counts(now))
     }
 
     /// Whether the relay's last measurement succeeded, if it has had one.
@@ -88,6 +87,11 @@ impl Record {
     fn counts(&self, now: Timestamp) -> bool {
         let is_held = self.held.is_some_and(|it| now.since(it) <= LIFETIME);
         self.is_recent(now) || is_held && now.since(self.time) <= MEMORY
+    }
+
+    /// The second best result, or the only one. The best may have been luck.
+    pub fn figure(&self) -> u32 {
+        self.ranked(usize::from(self.rates.len() > 1))
     }
 
     /// The second best of five results, or the best of fewer.

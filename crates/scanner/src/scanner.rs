@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use tracing::error;
 
 use crate::file::ResultsFile;
-use crate::results::Results;
+use crate::results::{Record, Results};
 use crate::trial::{self, Outcome, Subject};
 use crate::{Coverage, HookError, Relay};
 
@@ -230,9 +230,11 @@ impl Scanner {
     }
 
     fn subject(&self, turn: &Turn) -> Subject {
+        let record = self.results.of(&turn.relay.identity, self.clock.now());
         Subject {
             relay: turn.relay.clone(),
-            figure: self.results.figure(&turn.relay.identity, self.clock.now()),
+            figure: record.map(Record::figure),
+            bandwidth: record.map(Record::bandwidth),
             line: turn.line.clone(),
         }
     }

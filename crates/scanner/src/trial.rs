@@ -15,6 +15,8 @@ pub struct Subject {
     pub relay: Relay,
     /// What it has lately been shown to carry.
     pub figure: Option<u32>,
+    /// What the file gives it. That is its best result while it has few.
+    pub bandwidth: Option<u32>,
     /// Held while the hook runs. A relay that was measured while it served as a witness would seem half as fast.
     pub line: Arc<Mutex<()>>,
 }
@@ -66,8 +68,8 @@ pub async fn run(
             sleep(length).await;
             return fault;
         }
-        // The relay has been warned, so it can now only defend its figure. Doing badly would otherwise pay.
-        most = subject.figure.unwrap_or(most);
+        // The relay has been warned, so it can now only defend its weight. Doing badly would otherwise pay.
+        most = subject.bandwidth.unwrap_or(most);
     }
     Outcome::Result(best)
 }
