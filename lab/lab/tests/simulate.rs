@@ -314,6 +314,11 @@ fn a_cache_is_charged_for_its_work_and_takes_that_time_at_its_share_of_a_core() 
             (0.0..0.015).contains(&(wait_s - needs_s)),
             "{wait_s} for {needs_s}"
         );
+        let floor_s = warm(&report, 0, "floor");
+        assert!(
+            (0.9 * needs_s..wait_s).contains(&floor_s),
+            "{floor_s} for {needs_s}"
+        );
     }
 }
 

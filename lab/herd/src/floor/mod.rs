@@ -1,4 +1,4 @@
-//! The floor: the least p99 that a wave's bytes, round trips, lines and guards allow. `lab/herd.md` has the method.
+//! The floor: the least p99 that a wave's bytes, work, round trips, lines and guards allow. `lab/herd.md` has the method.
 
 mod bound;
 
@@ -12,6 +12,7 @@ use self::bound::{Class, Need, Pool, least_wait};
 use crate::bodies::{self, Body};
 use crate::draw::Draw;
 use crate::link::DATAGRAM_HEADER_BYTES;
+use crate::sim::costs;
 use crate::visit::{self, Kind, Visit};
 use crate::{Caches, Clients, Shard};
 
@@ -60,9 +61,39 @@ pub struct Floor {
     pub late_list: Option<f64>,
 }
 
+/// What caches may be short of. The floor is that of the scarcer.
+#[derive(Clone, Copy)]
+enum Resource {
+    Links,
+    /// Each has this share of a core. A need's "bytes" are then seconds of a core.
+    Processors(f64),
+}
+
+impl Resource {
+    /// The least that a body of this length takes of it.
+    fn cost(self, bytes: f64) -> f64 {
+        let answer = costs::DATAGRAM_IN + costs::AGREEMENT + costs::BURST_OUT;
+        match self {
+            Self::Links => bytes,
+            Self::Processors(_) => {
+                (answer + costs::KB_BY_STREAM.mul_f64(bytes / 1000.0)).as_secs_f64()
+            }
+        }
+    }
+
+    /// What a cache with this uplink has of it in a second.
+    fn supply(self, uplink_kb_s: u32) -> f64 {
+        match self {
+            Self::Processors(share) if uplink_kb_s > 0 => share,
+            _ => speed(uplink_kb_s),
+        }
+    }
+}
+
 /// A [`Demand`], with what all its clients' needs are worked out from.
 struct Survey<'a> {
     demand: &'a Demand<'a>,
+    resource: Resource,
     bodies: BTreeMap<Option<u64>, Body>,
     popularity: Vec<f64>,
     /// The first pool that has each cache. Those that are most asked for their speed come first.
@@ -72,7 +103,22 @@ struct Survey<'a> {
 impl Demand<'_> {
     /// Draws the wave's clients again, and bounds their waits.
     pub fn floor(&self) -> anyhow::Result<Floor> {
-        let survey = Survey::of(self);
+        let of_links = self.floor_of(Resource::Links)?;
+        let Some(share) = self.caches.cpu else {
+            return Ok(of_links);
+        };
+        let of_processors = self.floor_of(Resource::Processors(share))?;
+        let longer =
+            |class: fn(&Floor) -> Option<f64>| Some(class(&of_links)?.max(class(&of_processors)?));
+        Ok(Floor {
+            warm: longer(|it| it.warm),
+            cold: longer(|it| it.cold),
+            late_list: longer(|it| it.late_list),
+        })
+    }
+
+    fn floor_of(&self, resource: Resource) -> anyhow::Result<Floor> {
+        let survey = Survey::of(self, resource);
         let all = Shard { index: 0, count: 1 };
         let mut visits = visit::draw(
             self.clients,
@@ -129,7 +175,7 @@ impl Demand<'_> {
 }
 
 impl<'a> Survey<'a> {
-    fn of(demand: &'a Demand<'a>) -> Self {
+    fn of(demand: &'a Demand<'a>, resource: Resource) -> Self {
         let live = demand.uplinks_at((demand.top() + demand.clients.end()).max(demand.published));
         let popularity = demand.caches.popularity(live.len(), demand.seed);
         let strain = |cache: &usize| popularity[*cache] / f64::from(live[*cache]);
@@ -141,6 +187,7 @@ impl<'a> Survey<'a> {
         }
         Self {
             demand,
+            resource,
             bodies: bodies::by_lag(demand.body_bytes),
             popularity,
             pool_of,
@@ -154,7 +201,7 @@ impl<'a> Survey<'a> {
                 let inside = uplinks.iter().zip(&self.pool_of).filter(|it| *it.1 <= pool);
                 (
                     self.demand.seconds(*from),
-                    inside.map(|it| speed(*it.0)).sum(),
+                    inside.map(|it| self.resource.supply(*it.0)).sum(),
                 )
             };
             Pool {
@@ -208,12 +255,13 @@ impl<'a> Survey<'a> {
             line.and_then(|it| Some(f64::from(it.policed_burst?) / f64::from(it.fastest())));
         let bytes = body.padded_bytes as f64 * WIRE_FACTOR + ANSWER_BYTES;
         let line_s = line.map_or(0.0, |it| bytes / speed(it.fastest())) - burst_s.unwrap_or(0.0);
+        let cost = self.resource.cost(bytes);
         Some(Need {
             since_s: self.demand.seconds(since.unwrap_or(asked)),
             ready_s: self.demand.seconds(begins) + (trips - 0.5) * trip_s,
             after_s: trip_s / 2.0 + body.via().typical_work(self.demand.entries).as_secs_f64(),
-            bytes,
-            speed: bytes / line_s.max(0.0),
+            bytes: cost,
+            speed: cost / line_s.max(0.0),
             pool: match (visit.uses_mirror, body.is_snapshot) {
                 (true, _) => POOLS,
                 // It may follow hints to any cache.
