@@ -16,6 +16,8 @@ pub struct Metrics {
     /// Those that asked for nothing. `status` sends them over TCP alone, and must not pass for a client.
     pub(crate) key_checks: IntCounter,
     pub(crate) server_visits: IntCounter,
+    /// Connections that carried a whole download, or became a watch.
+    pub(crate) useful_streams: IntCounter,
     pub(crate) texts: IntCounter,
     pub(crate) unchanged: IntCounter,
     pub(crate) shed: IntCounter,
@@ -64,10 +66,12 @@ impl Metrics {
         let streams = IntCounter::new("sealed_streams_total", "Questions that came over TCP.");
         let checks = IntCounter::new("key_checks", "Questions that only test the key.");
         let visits = IntCounter::new("server_visits", "Connections from authorities and caches.");
+        let useful = IntCounter::new("useful_streams", "Connections that came to something.");
         Self {
             // Only for the checkup, since it depends on who asked.
             server_visits: visits.expect("a valid name"),
             key_checks: checks.expect("a valid name"),
+            useful_streams: useful.expect("a valid name"),
             sealed_streams: register(&registry, streams),
             deltas: replies.with_label_values(&["delta"]),
             snapshots: replies.with_label_values(&["snapshot"]),

@@ -442,6 +442,16 @@ fn an_overload_of_streams_does_not_multiply_its_connections() {
 
 #[test]
 #[ignore = "long"]
+fn all_are_served_when_clients_come_at_three_times_what_the_links_carry() {
+    let scenario = include_str!("../../../scenarios/herd/three-times-the-links.toml");
+    let report = report(scenario, &["--seed", "1", "--shrink", "6"]);
+    assert_eq!(warm(&report, 0, "unfinished"), 0.0, "{report}");
+    let floors = warm(&report, 0, "p99") / warm(&report, 0, "floor");
+    assert!(floors < 1.6, "{floors} floors");
+}
+
+#[test]
+#[ignore = "long"]
 fn clients_go_back_to_pulls_if_a_policers_burst_has_won_streams_their_trial() {
     const POLICED: &str = "
 run = { quick = true, periods = 1, relays = 8000, caches = 12, fallbacks = 4 }

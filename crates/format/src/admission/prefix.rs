@@ -44,6 +44,12 @@ impl Prefix {
     pub fn width(self) -> Width {
         self.width
     }
+
+    /// Its first address, and how many leading bits all of its addresses share.
+    pub fn span(self) -> (IpAddr, u32) {
+        let bits = if self.first.is_ipv4() { 32 } else { 128 };
+        (self.first, bits - spare_bits(self.first, self.width))
+    }
 }
 
 impl Hash for Prefix {
@@ -67,8 +73,7 @@ fn spare_bits(address: IpAddr, width: Width) -> u32 {
 
 impl fmt::Display for Prefix {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bits = if self.first.is_ipv4() { 32 } else { 128 };
-        let length = bits - spare_bits(self.first, self.width);
-        write!(f, "{}/{length}", self.first)
+        let (first, length) = self.span();
+        write!(f, "{first}/{length}")
     }
 }

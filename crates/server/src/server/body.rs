@@ -195,6 +195,9 @@ impl Drop for Paced {
             {
                 progress.keep_place(place);
             }
+            if self.is_end_stream() && self.sent_bytes.is_some() {
+                progress.note_served();
+            }
             progress.end_reply();
         }
     }

@@ -23,6 +23,7 @@ pub(super) struct Progress {
     exchanging: AtomicBool,
     input_ended: AtomicBool,
     is_end_a_hang_up: AtomicBool,
+    was_served: AtomicBool,
     snapshot: Mutex<Option<Arc<Finished>>>,
     /// The place in line that its last large reply had, and when it last wrote.
     place: Mutex<Option<(Transfer, Instant)>>,
@@ -43,6 +44,7 @@ impl Progress {
             exchanging: AtomicBool::new(false),
             input_ended: AtomicBool::new(false),
             is_end_a_hang_up: AtomicBool::new(false),
+            was_served: AtomicBool::new(false),
             snapshot: Mutex::default(),
             place: Mutex::default(),
         })
@@ -135,6 +137,15 @@ impl Progress {
         let mut place = self.place.lock().expect("no panic under the lock");
         place.take_if(|(_, since)| since.elapsed() > LEASE);
         place
+    }
+
+    /// A download's body has gone whole.
+    pub(super) fn note_served(&self) {
+        self.was_served.store(true, Relaxed);
+    }
+
+    pub(super) fn was_served(&self) -> bool {
+        self.was_served.load(Relaxed)
     }
 
     /// The reply's last bytes have been handed over for writing.

@@ -51,6 +51,16 @@ impl Uplink {
         self.scheduler().time_for(bytes)
     }
 
+    /// How long a connection that is refused takes the link or the processor, whichever is longer.
+    pub(super) fn time_for_connection(&self) -> Duration {
+        self.scheduler().time_for_connection()
+    }
+
+    /// How long a question would wait whose range is within its share.
+    pub(super) fn common_wait(&self) -> Duration {
+        self.scheduler().common_wait(self.started.elapsed())
+    }
+
     /// What [`admit`](Self::admit) would promise.
     pub(super) fn expected_wait(&self, party: Party, class: Class) -> Result<Duration, Refusal> {
         self.wait_within(party, class, 1.0)

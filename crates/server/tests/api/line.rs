@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use lanternway_net::datagram::{Exchange, MAX_LINE_WAIT, Progress};
+use lanternway_net::datagram::{Exchange, Progress};
 use lanternway_net::seal::{AnswerKind, Ask, QUESTION_BYTES, Question};
+use lanternway_net::wire::MAX_PROMISE;
 use lanternway_server::Limits;
 use tokio::time::{Instant, sleep};
 
@@ -238,19 +239,19 @@ async fn a_repair_passes_the_line_even_seconds_after_its_reply() {
 
 #[tokio::test(start_paused = true)]
 #[ignore = "long"]
-async fn the_line_ends_at_half_a_minute() {
+async fn the_line_ends_at_a_minute() {
     for short in [Short::Link, Short::Processor] {
-        let (mut crowd, clients) = (Crowd::new(short).await, strangers(0..36_000));
+        let (mut crowd, clients) = (Crowd::new(short).await, strangers(0..58_000));
         crowd.get_offers(&clients).await;
         for some in clients.chunks(30) {
             crowd.send(some, join).await;
         }
-        let (joined, late) = (Instant::now(), strangers(36_000..36_001));
+        let (joined, late) = (Instant::now(), strangers(58_000..58_001));
         crowd.send(&late, knock).await;
-        crowd.listen(40.0).await;
+        crowd.listen(80.0).await;
         assert_eq!(*crowd.last(late[0]), Progress::Busy);
         let last = clients.iter().filter_map(|it| crowd.served_at(*it)).max();
-        let ratio = (last.unwrap() - joined).div_duration_f64(MAX_LINE_WAIT);
+        let ratio = (last.unwrap() - joined).div_duration_f64(MAX_PROMISE);
         // Confirmations take no time here, which flatters the processor while many are sent.
         assert!((0.9..1.25).contains(&ratio), "{short:?}: {ratio}");
     }

@@ -97,7 +97,7 @@ pub(super) async fn run(
         if running.is_none() && !has(Kind::kills) {
             running = Some((
                 capacity,
-                start(&world, own, key(node)?, capacity, &processor),
+                start(&world, role, own, key(node)?, capacity, &processor),
             ));
         }
 
@@ -121,6 +121,7 @@ pub(super) async fn run(
 
 fn start(
     world: &World,
+    role: Role,
     address: SocketAddrV4,
     key: SealingKey,
     capacity_kb_s: u32,
@@ -140,7 +141,10 @@ fn start(
         seed,
     );
     let charged = processor.clone();
-    let server = server.with_key(key.counted_by(move || charged.agree()));
+    let mut server = server.with_key(key.counted_by(move || charged.agree()));
+    if let Role::Authority(_) = role {
+        server = server.answering_all();
+    }
     server.gate().open();
     let mut task = JoinSet::new();
     let no_routes = |_| std::future::ready(text_reply(StatusCode::NOT_FOUND, "no such path"));

@@ -187,6 +187,7 @@ impl End {
                 self.to_repeat.push_back(sent.part);
             }
         }
+        self.forget_needless_repeats();
         let (Some(newest), Some(congestion)) = (newest, &mut self.congestion) else {
             return;
         };
@@ -203,6 +204,17 @@ impl End {
             next_number: self.next_number,
         };
         congestion.handle_feedback(&feedback, now);
+    }
+
+    /// Each timeout leaves another copy of a packet in flight. The kernel keeps only one, however often it was sent.
+    fn forget_needless_repeats(&mut self) {
+        for part in std::mem::take(&mut self.to_repeat) {
+            let has_arrived = part.end <= self.received || self.ahead.contains_key(&part.start);
+            let is_in_flight = self.in_flight.iter().any(|sent| sent.part == part);
+            if !(has_arrived || is_in_flight || self.to_repeat.contains(&part)) {
+                self.to_repeat.push_back(part);
+            }
+        }
     }
 
     pub fn timeout(&self) -> Option<Duration> {

@@ -144,16 +144,16 @@ fn one_long_download_is_not_put_aside_halfway() {
 }
 
 #[test]
-fn a_proved_question_may_wait_half_a_minute_where_an_unproved_one_is_refused() {
+fn a_proved_question_may_wait_a_minute_where_an_unproved_one_is_refused() {
     let mut link = Link::new();
     let ask = |link: &mut Link| link.ask_as_stranger(Class::Datagram, DELTA_BYTES).ok();
     let last = std::iter::from_fn(|| ask(&mut link)).last().unwrap();
     assert!(link.ask(Party::Unproved, Class::Datagram, 100).is_err());
     // A cold client can still measure its line.
     let flight = link.ask(Party::Unproved, Class::FirstFlight, 3648).unwrap();
-    link.idle(30_100);
+    link.idle(60_100);
     assert!(link.took_s(flight) < 0.01);
-    assert!((29.98..30.02).contains(&link.took_s(last)));
+    assert!((59.98..60.02).contains(&link.took_s(last)));
 }
 
 #[test]
