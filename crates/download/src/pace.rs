@@ -42,6 +42,8 @@ pub struct Retries {
     unanswered: u32,
     /// When the witnesses were first asked, and how many have been since.
     check: Option<(Timestamp, usize)>,
+    /// Whether they have been asked at all, also in a check that has lapsed.
+    has_checked: bool,
     /// If they were scarce at the last try: how many may be asked at once, and how often one more.
     turns: Option<(usize, Duration)>,
     /// Whether that try left no usable list. Its users have no paths, so it waits for no turn.
@@ -151,10 +153,17 @@ impl Retries {
         };
         let is_unanswered = matches!(miss, Miss::Unanswered | Miss::Busy);
         if asked > 0 && !is_unanswered {
+            // One who comes after the top has the turns that it has missed. The later it is, the fewer come with it.
+            let is_newcomer =
+                !std::mem::replace(&mut self.has_checked, true) && self.turns.is_some();
+            let start = match is_newcomer {
+                true => now.min(schedule.valid_after(last.wanted)),
+                false => now,
+            };
             let began = self
                 .check
                 .filter(|_| last.witnesses.skip > 0)
-                .map_or(now, |(began, _)| began);
+                .map_or(start, |(began, _)| began);
             self.check = Some((began, asked));
         }
         self.lacks_list = !has_usable;

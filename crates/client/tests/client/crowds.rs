@@ -340,9 +340,15 @@ fn with_hourly_periods_a_witness_is_asked_at_its_turn_and_sooner_without_a_usabl
         genesis: stage.top_of(1),
         length: HOUR,
     };
-    for (has_usable, seconds) in [(true, 175..176), (false, 4..17)] {
-        let (top, mut retries) = (stage.top_of(101), Retries::default());
-        let mut now = top;
+    // One who wakes later has missed some turns, or all.
+    for (has_usable, woken_s, seconds) in [
+        (true, 0, 175..176),
+        (false, 0, 4..17),
+        (true, 100, 75..76),
+        (true, 900, 0..1),
+    ] {
+        let (woken, mut retries) = (stage.top_of(101) + woken_s * SECOND, Retries::default());
+        let mut now = woken;
         loop {
             let attempt = retries.next_try(&schedule, &caches, Some(Period(100)), now);
             if attempt.witnesses.skip + attempt.witnesses.count == Witnesses::ALL.count {
@@ -350,7 +356,7 @@ fn with_hourly_periods_a_witness_is_asked_at_its_turn_and_sooner_without_a_usabl
             }
             now = retries.handle_miss(&schedule, attempt, Miss::Denied, now, has_usable, 0.5);
         }
-        let took = now.since(top);
+        let took = now.since(woken);
         assert!(seconds.contains(&took.as_secs()), "{has_usable}: {took:?}");
     }
 }
