@@ -420,8 +420,13 @@ impl Archive {
         self.finished_with(item, Reuse::Hidden).await
     }
 
+    /// The same, if it is at hand. This has nothing built.
+    pub(crate) fn built(&self, item: Item) -> Option<Arc<Finished>> {
+        self.shared.index().replies.get(item)
+    }
+
     async fn finished_with(&self, item: Item, reuse: Reuse) -> Option<Arc<Finished>> {
-        if let Some(finished) = self.shared.index().replies.get(item) {
+        if let Some(finished) = self.built(item) {
             return Some(finished);
         }
         if self.is_bygone(item) {

@@ -31,7 +31,15 @@ fn calls(heard: &[Progress]) -> usize {
 
 impl Crowd {
     fn new(wire: &Arc<Wire>, addresses: impl IntoIterator<Item = SocketAddr>) -> Self {
-        let question = question();
+        Self::asking(&Ask::update(NOW), wire, addresses)
+    }
+
+    fn asking(
+        ask: &Ask,
+        wire: &Arc<Wire>,
+        addresses: impl IntoIterator<Item = SocketAddr>,
+    ) -> Self {
+        let question = Question::new(&server_key().public(), ask).unwrap();
         let exchange = |address| (address, Exchange::new(question.clone()));
         Self {
             wire: wire.clone(),
@@ -52,6 +60,17 @@ impl Crowd {
 
     async fn watch(&mut self) -> Vec<Progress> {
         self.send(|it| vec![it.watch()]).await
+    }
+
+    /// Gives the server the list. Returns how many of these are called in so many moments, whoever else is there.
+    async fn count_called(&self, moments: usize) -> usize {
+        self.wire.publish.lock().unwrap().as_mut().unwrap()();
+        let mut called = BTreeSet::new();
+        for _ in 0..moments {
+            let heard = self.wire.exchange([]).await.into_iter().map(|it| it.0);
+            called.extend(heard.filter(|to| self.clients.contains_key(to)));
+        }
+        called.len()
     }
 
     /// Returns how many are confirmed.
@@ -206,4 +225,37 @@ async fn a_call_is_repeated_twice_unless_the_client_comes_or_leaves() {
         assert_eq!(calls(&crowd.listen(120).await), repeats, "{case}");
         assert_eq!(crowd.listen(500).await, [], "{case}");
     }
+}
+
+/// This server builds nothing that is asked for after the list has come.
+#[tokio::test(start_paused = true)]
+async fn a_delta_that_is_not_built_holds_up_no_other_call() {
+    let wire = Wire::with_server();
+    let rare = Ask {
+        annex: NOW + 1,
+        ..Ask::update(1)
+    };
+    let mut others = Crowd::asking(&rare, &wire, (100..120).map(|range| client(range, 2)));
+    let mut crowd = Crowd::new(&wire, (2..32).map(|range| client(range, 2)));
+    assert_eq!((others.begin().await, crowd.begin().await), (20, 30));
+    assert_eq!(crowd.count_called(10).await, 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_slow_down_beside_a_line_and_do_not_stop() {
+    let (wire, gate) = Wire::with_closed_server(Limits {
+        capacity_kb_s: 100,
+        ..Limits::default()
+    });
+    gate.open();
+    let mut crowd = Crowd::new(&wire, (2..52).map(|range| client(range, 2)));
+    crowd.begin().await;
+    crowd.listen(100).await;
+    let behind = (100..250).map(|range| client(range, 2));
+    let mut line = Crowd::asking(&Ask::update(NOW - 1), &wire, behind);
+    line.send(|it| vec![it.knock(0).into()]).await;
+    line.send(|it| it.join([0])).await;
+    // The link carries about 24 deltas in that time.
+    let called = crowd.count_called(20).await;
+    assert!((3..12).contains(&called), "{called}");
 }
