@@ -421,3 +421,11 @@ fn caches_that_all_trickle_add_up_and_show_a_new_client_to_no_authority() {
         assert!(!run.seen_by.contains(&AUTHORITY), "{case}");
     }
 }
+
+#[test]
+fn a_false_promise_of_a_shorter_line_costs_no_place_at_another_guard() {
+    let long = Queued(6 * SECOND);
+    let beside = |first| Net::of(&[first, long, long, long]).download(Some(LARGE_BASE), 0);
+    let (undisturbed, took) = (beside(long).took, beside(Overdue(5 * SECOND)).took);
+    assert!(took <= undisturbed + SECOND, "{took:?} for {undisturbed:?}");
+}

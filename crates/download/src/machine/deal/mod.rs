@@ -221,7 +221,7 @@ impl<'a> Table<'a> {
                 !it.is_sending
                     && !self.is_link_full
                     && it.start > 2.0 * (self.round_trip + MARGIN_S)
-                    && (!hand.lane.has_told
+                    && (!hand.lane.has_answered()
                         || hand.start < it.start
                         || it.lane.is_late(self.session))
             };
