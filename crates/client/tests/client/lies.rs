@@ -429,3 +429,19 @@ fn a_false_promise_of_a_shorter_line_costs_no_place_at_another_guard() {
     let (undisturbed, took) = (beside(long).took, beside(Overdue(5 * SECOND)).took);
     assert!(took <= undisturbed + SECOND, "{took:?} for {undisturbed:?}");
 }
+
+/// The liars outvote the one honest fallback, so their older list of 16 MB is fetched as a reserve. The true one needs 40 s.
+#[test]
+fn a_long_stale_lie_does_not_oust_the_one_true_update_from_a_slow_link() {
+    for (round_trip_ms, most_s) in [(10, 55), (100, 55), (700, 65), (1800, 70)] {
+        for seed in 0..8 {
+            let mut net = Net::without_guards(&[&[DrippingAs(99); 27][..], &[Honest]].concat());
+            net.fallbacks = net.listed.split_off(20);
+            (net.downlink, net.round_trip) = (12_500, Duration::from_millis(round_trip_ms));
+            let run = net.cold(seed);
+            let case = format!("{round_trip_ms} ms, {seed}: {:?}", run.took);
+            assert_eq!(run.report.outcome, Outcome::Current, "{case}");
+            assert!(run.took < most_s * SECOND, "{case}");
+        }
+    }
+}

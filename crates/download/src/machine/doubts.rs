@@ -45,7 +45,8 @@ pub(super) fn dismiss_if_denied(offer: &mut Offer, session: &mut Session) {
         let is_far = offer.outlook(session).left > VERY_SLOW;
         // Those who deny it may be the liars, so only a client with a list to use goes by their number.
         let can_do_without = session.is_usable(session.report.held) && is_outvoted(offer, session);
-        is_alone && is_far
+        // One that others yield to is the shortest on offer, and it may be their trials that have slowed it.
+        is_alone && is_far && offer.claim.is_none()
             || can_do_without
                 && (is_far || !offer.is_link_full(session) && offer.outlook(session).is_late())
     } else {
