@@ -1,8 +1,7 @@
 //! The one budget that pays for every request that the download could have done without.
 //!
 //! It grows with the square root of the time waited. So a few extra requests follow at once on a
-//! fault, and in a general overload every client slows down: the pauses reach 2 s after 12 s, and
-//! 4.5 s after a minute.
+//! fault, and later ones grow rare: the pauses reach 2 s after 12 s, and 4.5 s after a minute.
 
 use std::time::Duration;
 

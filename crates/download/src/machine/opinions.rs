@@ -111,6 +111,7 @@ pub(super) fn ask(
             || is_enough
             // The line that a refusal tells of is that for short replies.
             || !is_long && questions.rests_on_stream(session)
+            || !is_long && !session.is_past(session.roster.asks_from())
             || !session.affords(1)
         {
             return;

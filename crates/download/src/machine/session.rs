@@ -252,6 +252,11 @@ impl<'a> Session<'a> {
             _ => SourceState::Failed,
         };
         let blamed = &mut self.roster[source];
+        blamed.puts_off = match offence {
+            Offence::Busy => true,
+            Offence::Slow(_) => blamed.puts_off,
+            _ => false,
+        };
         blamed.has_erred |=
             blamed.has_failed() && !matches!(offence, Offence::Slow(_) | Offence::Http(_));
         self.record(source, offence);

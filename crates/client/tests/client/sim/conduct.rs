@@ -14,6 +14,8 @@ pub enum Conduct {
     Crowded,
     /// Answers no packet.
     Silent,
+    /// Its kernel accepts connections, and nothing is answered.
+    Swamped,
     /// Answers no datagram, and refuses connections.
     Down,
     /// Offers every question a line of this length, and keeps to it.
@@ -83,7 +85,10 @@ impl Conduct {
     }
 
     pub(super) fn drops_datagrams(self) -> bool {
-        matches!(self, Self::StreamsOnly | Self::Mirror | Self::Cut)
+        matches!(
+            self,
+            Self::StreamsOnly | Self::Swamped | Self::Mirror | Self::Cut
+        )
     }
 
     pub(super) fn spoil(self, bytes: Bytes) -> Bytes {

@@ -104,6 +104,8 @@ pub struct Run {
     pub requests: Vec<(Duration, usize, Request)>,
     /// How many questions went by datagram, padded or as a knock.
     pub datagrams: usize,
+    /// How many of those were padded.
+    pub padded: usize,
     /// When each knock was sent, and to whom.
     pub knocks: Vec<(Duration, usize)>,
     /// The caches whose lines were joined.
@@ -212,6 +214,7 @@ impl Net {
             seen_by,
             requests,
             datagrams,
+            padded,
             knocks,
             joins,
             ..
@@ -225,6 +228,7 @@ impl Net {
             seen_by,
             requests,
             datagrams,
+            padded,
             knocks,
             joined: joins.into_iter().map(|(_, cache)| cache).collect(),
         }

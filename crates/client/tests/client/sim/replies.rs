@@ -20,10 +20,12 @@ impl Wire<'_> {
             Request::Sealed(_) if self.net.snapshots_only => Request::Sealed(0),
             request => request,
         };
-        let Some(conduct) = self
-            .conduct(number)
-            .filter(|conduct| !matches!(conduct, Conduct::Silent | Conduct::FalselyLined(_)))
-        else {
+        let Some(conduct) = self.conduct(number).filter(|conduct| {
+            !matches!(
+                conduct,
+                Conduct::Silent | Conduct::Swamped | Conduct::FalselyLined(_)
+            )
+        }) else {
             return;
         };
         let held = match request {

@@ -39,6 +39,7 @@ pub(super) struct Wire<'a> {
     pub seen_by: HashSet<usize>,
     pub requests: Vec<(Duration, usize, Request)>,
     pub datagrams: usize,
+    pub padded: usize,
     /// The period that each question by datagram names.
     pub named: HashMap<LinkId, u64>,
     /// The questions on streams that asked for no bytes.
@@ -61,6 +62,7 @@ impl<'a> Wire<'a> {
             seen_by: HashSet::new(),
             requests: Vec::new(),
             datagrams: 0,
+            padded: 0,
             named: HashMap::new(),
             outlines_only: HashSet::new(),
             knocks: Vec::new(),
@@ -123,6 +125,7 @@ impl<'a> Wire<'a> {
                 ..
             } => {
                 self.datagrams += 1;
+                self.padded += usize::from(!knocks);
                 self.open(id, &server);
                 self.named.insert(id, held);
                 self.question(id, knocks);

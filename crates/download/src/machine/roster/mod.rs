@@ -3,6 +3,7 @@
 //! Only the word of a server that the client chose counts as evidence. Whoever gave a hint chose the hinted cache,
 //! and the path may have chosen one that has introduced its key.
 
+mod crowd;
 mod hints;
 mod order;
 mod source;
@@ -58,10 +59,12 @@ pub(super) struct Roster<'a> {
     denials_needed: usize,
     /// Whether the last poll heard that the list is late.
     pub was_denied: bool,
-    /// Whether a crowded fallback may yet serve the client, so that no authority is asked.
-    pub awaits_fallback: bool,
+    /// Whether a crowded witness may yet serve the client, so that no further authority is asked.
+    pub awaits_witness: bool,
     last_was_hint_or_retry: bool,
     retries: u32,
+    /// When the search last went on to another source. Polls and calls keep their own time.
+    last_sought: Duration,
 }
 
 impl<'a> Roster<'a> {
@@ -103,9 +106,10 @@ impl<'a> Roster<'a> {
                 _ => 1,
             },
             was_denied,
-            awaits_fallback: false,
+            awaits_witness: false,
             last_was_hint_or_retry: false,
             retries: 0,
+            last_sought: Duration::ZERO,
         }
     }
 
@@ -285,6 +289,8 @@ impl<'a> Roster<'a> {
             state,
             is_guard,
             had_line: false,
+            puts_off: false,
+            streamed_at: Duration::ZERO,
             has_erred: false,
             sealed_a_lie: false,
             uses_other_key: false,

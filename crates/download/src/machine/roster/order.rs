@@ -34,6 +34,7 @@ impl Roster<'_> {
             false if self.witnesses().count == 0 && self.denials() > 0 => return None,
             false => self.next_other()?,
         };
+        self.last_sought = now;
         Some(self.mark_asked(id, now))
     }
 
@@ -53,6 +54,7 @@ impl Roster<'_> {
             .next_guard()
             .or_else(|| self.next_witness(Witnesses::ALL, is_believed)))
         .or_else(|| self.least_recent(|source| had_nothing(source) || source.is_busy()))?;
+        self.last_sought = now;
         Some(self.mark_asked(id, now))
     }
 
@@ -122,7 +124,7 @@ impl Roster<'_> {
             && self.may_lack_fallbacks()
     }
 
-    /// Whether the authorities may be left to ask, once the fallbacks have had their time.
+    /// Whether the authorities may be left to ask, once the witnesses so far have had their time.
     pub fn defers_authorities(&self) -> bool {
         self.spares_authorities() && self.may_lack_fallbacks()
     }
@@ -134,7 +136,7 @@ impl Roster<'_> {
 
     /// A network with hardly any fallbacks is small, and means its authorities to serve clients.
     fn spares_authorities(&self) -> bool {
-        self.awaits_fallback && self.has_fallbacks_enough(0)
+        self.awaits_witness && self.has_fallbacks_enough(0)
     }
 
     fn next_other(&mut self) -> Option<SourceId> {

@@ -13,6 +13,10 @@ pub(in crate::machine) struct Source {
     pub is_guard: bool,
     /// Whether it has ever told of a line. That is no failure, so it counts towards [`MAX_SEEN_BY`].
     pub had_line: bool,
+    /// Whether its last word was a refusal, or a long line that it has not been seen to break.
+    pub puts_off: bool,
+    /// When it was last asked on a stream.
+    pub streamed_at: Duration,
     /// Whether it has failed in a way that no overload explains.
     pub has_erred: bool,
     /// Whether it has sent a bad update under its own key.

@@ -1,0 +1,126 @@
+//! A client that servers put off sends less, and liars and forgers gain little by that. In virtual time.
+
+use std::time::Duration;
+
+use lanternway_download::{Outcome, Way};
+
+use crate::scripted::SECOND;
+use crate::sim::Conduct::{self, *};
+use crate::sim::{AUTHORITY, Net, Run};
+
+const LIAR: Conduct = FalselyLined(Duration::from_secs(30));
+
+/// The first four are the guards, and the others fallbacks.
+fn net(guards: [Conduct; 4], fallbacks: &[Conduct]) -> Net {
+    let mut net = Net::of(&[&guards, fallbacks].concat());
+    (net.listed, net.fallbacks) = ((0..4).collect(), (4..net.conducts.len()).collect());
+    net
+}
+
+/// What the client has done when this many seconds have passed.
+fn for_seconds(seconds: u32, mut net: Net) -> Run {
+    net.policy.time_limit = seconds * SECOND;
+    net.warm(0)
+}
+
+/// The longest that a download takes, wherever the honest fallback comes in its order.
+fn longest(guards: [Conduct; 4], fallbacks: &[Conduct]) -> Duration {
+    let took = |seed| {
+        let run = net(guards, fallbacks).warm(seed);
+        assert_eq!(run.report.outcome, Outcome::Current, "seed {seed}");
+        run.took
+    };
+    (0..30).map(took).max().unwrap()
+}
+
+#[test]
+fn a_client_with_a_place_asks_more_rarely_the_longer_it_has_waited() {
+    let lined = Lined(30 * SECOND);
+    for others in [lined, Crowded] {
+        let run = net([lined; 4], &[others; 20]).warm(0);
+        assert_eq!(run.report.way, Some(Way::Datagram));
+        assert!(run.report.requests <= 13, "{:?}", run.report.requests);
+    }
+}
+
+#[test]
+fn a_client_without_datagrams_slows_down_as_others_do() {
+    for datagrams in [true, false] {
+        let mut net = net([Crowded; 4], &[Crowded; 40]);
+        net.policy.datagrams = datagrams;
+        let requests = for_seconds(120, net).report.requests;
+        assert!(requests < 32, "{datagrams}: {requests}");
+    }
+}
+
+#[test]
+fn a_client_with_a_place_opens_few_streams_to_those_that_refuse() {
+    let run = net([Lined(15 * SECOND), Busy, Busy, Busy], &[Busy; 3]).warm(0);
+    let streams = run.report.requests as usize - run.datagrams;
+    assert!(streams <= 2, "{streams}");
+}
+
+#[test]
+fn a_crowd_asks_one_authority_in_ten_seconds() {
+    let lined = Lined(30 * SECOND);
+    for authorities in [lined, Silent] {
+        let mut net = net([lined; 4], &[lined; 3]);
+        net.authorities = Some(authorities);
+        let run = for_seconds(30, net);
+        assert!(run.seen_by.contains(&AUTHORITY));
+        assert!(run.report.requests <= 7 + 2, "{:?}", run.report.requests);
+    }
+}
+
+#[test]
+fn three_liars_of_which_two_are_fallbacks_hold_no_client_until_its_turn() {
+    for others in [Silent, Busy, Down] {
+        let took = longest([LIAR, others, others, others], &[LIAR, LIAR, Honest]);
+        assert!(took < 8 * SECOND, "{others:?}: {took:?}");
+    }
+}
+
+#[test]
+fn each_further_liar_adds_a_fifth_to_the_wait_at_most() {
+    for wait in [1, 3, 10, 30].map(|it| it * SECOND) {
+        let liar = FalselyLined(wait);
+        for count in 0..8 {
+            let took = longest([liar; 4], &[vec![liar; count], vec![Honest]].concat());
+            let most = (12 * SECOND).mul_f64(1.2_f64.powi(count as i32));
+            assert!(took < most, "{wait:?}, {count}: {took:?}");
+        }
+    }
+}
+
+#[test]
+fn liars_make_only_as_many_dead_servers_costly_as_there_are_of_them() {
+    let took = longest([LIAR; 4], &[vec![Silent; 20], vec![Honest]].concat());
+    assert!(took < 20 * SECOND, "{took:?}");
+}
+
+#[test]
+fn forged_refusals_cost_three_seconds_however_many_fallbacks_there_are() {
+    for count in [1, 3, 40] {
+        let took = longest([ForgedBusy; 4], &vec![ForgedBusy; count]);
+        assert!(took < 3 * SECOND, "{count}: {took:?}");
+    }
+}
+
+#[test]
+fn a_false_place_beside_forged_refusals_costs_seconds() {
+    let took = longest([LIAR, ForgedBusy, ForgedBusy, ForgedBusy], &[ForgedBusy; 8]);
+    assert!(took < 5 * SECOND, "{took:?}");
+}
+
+#[test]
+fn true_refusals_at_the_guards_leave_a_stream_for_the_forged_ones() {
+    let took = longest([Crowded; 4], &[ForgedBusy; 4]);
+    assert!(took < 12 * SECOND, "{took:?}");
+}
+
+#[test]
+fn servers_that_connect_and_say_nothing_get_no_more_padding() {
+    let run = for_seconds(9, net([Swamped; 4], &[Swamped; 3]));
+    assert!(run.datagrams > 2);
+    assert_eq!(run.padded, 2);
+}
