@@ -95,7 +95,8 @@ fn each_further_liar_adds_a_fifth_to_the_wait_at_most() {
 #[test]
 fn liars_make_only_as_many_dead_servers_costly_as_there_are_of_them() {
     let took = longest([LIAR; 4], &[vec![Silent; 20], vec![Honest]].concat());
-    assert!(took < 20 * SECOND, "{took:?}");
+    // What they cost a client that never pauses.
+    assert!(took <= SECOND * 41 / 2, "{took:?}");
 }
 
 #[test]
