@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use http::StatusCode;
 use lanternway_announce::{
-    AddressError, Addresses, Agent, Description, Event, Margin, describe, set_addresses,
+    AddressError, Addresses, Agent, Command, Description, Event, Margin, describe, set_addresses,
 };
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
 use lanternway_files::{FolderLock, create_dir, create_private_dir, keyring::Keyring};
@@ -113,6 +113,7 @@ fn prepare(config: Config, margin: Margin) -> Result<Cache, CacheError> {
         archive,
         meter,
         margin,
+        command: Command::default(),
         routes: watch::Sender::default(),
         _lock: lock,
     })
@@ -141,6 +142,8 @@ struct Cache {
     archive: Archive,
     meter: Meter,
     margin: Margin,
+    /// Only its operator starts it, so a reopening undoes no farewell.
+    command: Command,
     cap: Option<Arc<Cap>>,
     key: SecretKey,
     sealing_key: Arc<SealingKey>,
@@ -255,6 +258,7 @@ async fn serve_until_closed(cache: &Cache, port: Port) -> &Cap {
     }
     let agent = Agent::new(network.clone(), key.clone(), description.clone())
         .keeping(margin.clone())
+        .continuing(cache.command.clone())
         .through(Arc::new(meter.clone()));
     let (probes, probe_log) = (agent.responder(), agent.probe_log());
     let follower = Follower::new(
@@ -377,29 +381,4 @@ async fn public_addresses(
 }
 
 #[cfg(test)]
-#[tokio::test(start_paused = true)]
-async fn a_cache_that_cannot_reopen_says_why_and_tries_again_with_the_keys_that_it_had() {
-    use lanternway_format::testing::TestNetwork;
-
-    let folder = tempfile::tempdir().unwrap();
-    let net = TestNetwork::new(Clock::system().now(), Duration::from_secs(60));
-    std::fs::write(folder.path().join("n"), net.network.file().to_toml()).unwrap();
-    let mut ports = lanternway_testnet::Ports::default();
-    let address = ports.free().unwrap();
-    let text = "network = 'n'\nkeys = 'k'\ndata_dir = 'd'\nmonthly_traffic = '1 GB'";
-    let file = folder.path().join("cache.toml");
-    std::fs::write(&file, format!("{text}\nlisten = '{address}'")).unwrap();
-    let mut cache = prepare(Config::load(&file).unwrap(), Margin::default()).unwrap();
-    let cap = cache.cap.clone().unwrap();
-    std::fs::remove_dir_all(&cache.config.keys).unwrap();
-
-    // No host has this address.
-    let own = std::mem::replace(&mut cache.config.listen, "192.0.2.1:9".parse().unwrap());
-    let tried = tokio::time::timeout(Duration::from_secs(600), reopen(&cache, &cap)).await;
-    assert!(tried.is_err() && cap.mode() == Mode::Closed);
-    assert!(cap.findings()[0].text.contains("can't listen on 192.0.2.1"));
-    cache.config.listen = own;
-    let port = reopen(&cache, &cap).await;
-    assert_eq!(port.server.sealing_key(), cache.sealing_key.public());
-    assert_eq!(cap.mode(), Mode::Serving);
-}
+mod tests;
