@@ -1,9 +1,9 @@
 //! Proof that a client reads what is sent to its address. The server stores nothing for it.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use lanternway_format::Digest;
+use lanternway_format::Hash256;
 
 use crate::token::Token;
 
@@ -37,7 +37,13 @@ impl Tokens {
     }
 
     fn of(&self, client: SocketAddr, epoch: u64) -> Token {
-        let digest = Digest::of_value(&(self.secret, epoch, client));
-        digest.0.as_chunks().0[0]
+        let address = match client.ip() {
+            IpAddr::V4(address) => address.to_ipv6_mapped(),
+            IpAddr::V6(address) => address,
+        };
+        // Every offer needs one, and these 54 bytes are a single block of the hash.
+        let (epoch, port) = ((epoch as u32).to_be_bytes(), client.port().to_be_bytes());
+        let hash = Hash256::of_pieces([&self.secret[..], &epoch, &address.octets(), &port]);
+        hash.0.as_chunks().0[0]
     }
 }
