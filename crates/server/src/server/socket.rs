@@ -70,6 +70,11 @@ impl Socket {
         Poll::Ready(Ok(!self.unread.is_empty()))
     }
 
+    /// What has come, and hyper hasn't taken.
+    pub(super) fn unread(&self) -> &[u8] {
+        &self.unread
+    }
+
     /// Whether the peer has closed its side after the bytes that have been read. It doesn't wait.
     pub(super) fn has_ended(&mut self, context: &mut Context<'_>) -> bool {
         match self.poll_more(context) {

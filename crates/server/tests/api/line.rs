@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use lanternway_net::datagram::{Exchange, Progress};
 use lanternway_net::seal::{AnswerKind, Ask, QUESTION_BYTES, Question};
-use lanternway_net::wire::MAX_PROMISE;
+use lanternway_net::wire::{MAX_PROMISE, SEALED_PATH};
 use lanternway_server::Limits;
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use tokio::time::{Instant, sleep};
 
 use crate::carried::{Datagram, NOW, Wire, client};
@@ -343,4 +344,32 @@ async fn a_spare_part_that_comes_alone_does_not_let_its_join_pass_the_line() {
     crowd.queue(&one).await;
     crowd.listen(1.0).await;
     assert!(matches!(crowd.last(one[0]), Progress::Placed(_)));
+}
+
+/// The reply to a question on a stream whose sender has closed its side.
+async fn reply_to_leaver(crowd: &Crowd, from: SocketAddr) -> Vec<u8> {
+    let head = format!("POST {SEALED_PATH} HTTP/1.1\r\ncontent-length: {QUESTION_BYTES}\r\n\r\n");
+    let (mut stream, mut reply) = (crowd.wire.connect(from), Vec::new());
+    (stream
+        .write_all(&[head.as_bytes(), crowd.question.bytes()].concat())
+        .await)
+        .unwrap();
+    stream.shutdown().await.unwrap();
+    stream.read_to_end(&mut reply).await.unwrap();
+    reply
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_that_a_crowd_has_left_draw_nothing_even_once_its_line_is_gone() {
+    let (mut crowd, clients) = (Crowd::new(Short::Link).await, strangers(0..300));
+    crowd.queue(&clients).await;
+    for from in strangers(300..350) {
+        assert_eq!(reply_to_leaver(&crowd, from).await, b"");
+        crowd.listen(0.1).await;
+    }
+    assert_eq!(crowd.served(&clients), 300);
+    assert_eq!(crowd.wire.agreements.load(Relaxed), 300);
+    crowd.listen(1.0).await;
+    let reply = reply_to_leaver(&crowd, client(2, 2)).await;
+    assert!(reply.starts_with(b"HTTP/1.1 200"));
 }
