@@ -1,6 +1,7 @@
 # A paused cache left its link idle
 
 On sockets, caches with 0.06 of a core left 85% of `lasting-overload` without a list, where the simulation left 30%. [An earlier entry](a-tenth-of-a-core.md) saw the links two thirds idle, and didn't profile it.
+Unless they say otherwise, figures are from **sockets** on five cores of a busy machine, on seed 1, shrunk three times, with clients that ask as those of 0.6 do.
 
 ## The cause
 
@@ -10,10 +11,57 @@ The simulated processor is slow but even, so it never showed this.
 
 ## The fix
 
-The scheduler averages the pauses in which replies waited, and may send twice that much of the link at once, up to 100 ms. A server that isn't held up has its 10 ms as before.
+The scheduler averages the pauses in which replies waited, and may send twice that much of the link at once, up to 100 ms. A server that isn't held up has its 10 ms as before, and a single long pause gives it 20.
 `a_server_that_runs_only_now_and_then_fills_its_link_and_does_not_overfill_it` fails without it.
 
-| On sockets, shrunk three times, seed 1, on a busy machine | Gave up of 15,000, before | After |
+| Share of a core | Gave up at 10 s, of 15,000: before | With this alone |
 |---|---|---|
-| 0.06 of a core | 12,278 to 13,334 in five runs | 6,079 |
+| 0.06 | 12,278 to 13,334 in five runs | 6,079 |
 | 0.13 | 43% in an earlier run | 2,491 |
+
+Its cost is such a burst in the queue of the link. The lab's holds 100 ms, and dropped up to 1 MB of 43. A shallower queue wasn't tried.
+
+## Where the time goes
+
+| Part of a cache's time at 0.06 | Before | With the fix, and clients that wait a minute |
+|---|---|---|
+| Opening questions | 4% | 15% |
+| Sealing and sending replies | 3% | 9% |
+| Confirming places | 14% | 8% |
+| Answering knocks | 12% | 7% |
+| Reading datagrams | 7% | 4% |
+| Connections | 16% | 11% |
+| Being stopped and continued by the lab, in five threads | About 22% | About 20% |
+
+The kernel has half of it, and `sendmsg` a sixth. No function of ours has over 1%. A short datagram and its answer cost about 14 µs, a delta 75, and a connection that is refused 55.
+
+## Streams that were left
+
+Behind [the door](a-door-that-drops-handshakes.md), four fifths or more of the connections had been closed before they were accepted. Each was still parsed and refused. Those that lay in the kernel's queue until the line had gone were opened and sent a delta, since the server no longer counted as crowded.
+They are now closed unread, for as long as they keep coming.
+
+| **Simulated** at 0.05, seeds 1 and 2, clients wait a minute | p99 | Key agreements | Unread bytes |
+|---|---|---|---|
+| Before | 17.0, 17.9 | 15,308; 15,634 | 11.0%, 12.6% |
+| Closed unread while replies wait | 17.1, 17.7 | 15,397; 15,424 | 10.3%, 10.3% |
+| Closed unread at any time | 17.2, 17.7 | 13,636; 13,628 | 1.3%, 1.4% |
+
+The simulation charges a connection the same however it ends. On sockets the three rows gave 18.2, 21.1 and 16.6 s at 0.06, which is noise. The last row would also drop a calm server's question from a peer that closes its side and still reads, so the rule that was kept lies between the two.
+
+## What failed
+
+I expected that the division of time between reading and turns was at fault, since one pause in a step of reading shuts reading off for seven. It hardly matters.
+
+| With the door, and clients that wait a minute | **Simulated** p99 at 0.05 | Sockets at 0.06 |
+|---|---|---|
+| As it is: by time, and seven eighths for turns from a line of 3.5 s | 17.0 | 18.5 |
+| By counted work | 17.0 | 20.6 |
+| That, and turns first from 1.75, 0.9 and 0.26 s | 16.8, 16.6, 17.4 | 18.7 for the second |
+| That, and reading first up to 14 and 35 s, since a place is the cheapest refusal on a full link | 44; 981 gave up | |
+| The first of those, and no answer to knocks beside a line of 2 s | 960 gave up, and the authorities took 30,000 connections | |
+
+Leaving knocks unanswered was also worse with the fix alone: 7,170 gave up for 6,079. A client whose padded question was lost has only knocks left.
+
+## The floor
+
+The lab's floor now counts processors, at one datagram read, one agreement and one send for each client: 82 µs. At 0.06 six caches have 96 µs for each client that arrives, so the links still set the floor of 6.5 s.
