@@ -24,6 +24,7 @@ from datetime import datetime
 from pathlib import Path
 
 from many_caches import Crowd
+
 from rig.network import Network
 from rig.nodes import Node, up
 from rig.processes import Processes, cpu_seconds
@@ -97,7 +98,9 @@ def crowd_it(processes: Processes, network: Network, node: Node, cores: list[int
     host, port = address(node)
     throng = [PROGRAMS / "examples/throng", f"{host}:{port}", key, period - 2, QUESTIONS_A_SECOND, 4 * PERIOD_S]
     processes.spawn("throng", ["taskset", "-c", str(cores[0]), *map(str, throng)])
-    connector = multiprocessing.Process(target=connect_for_ever, args=((host, port), period - 2, cores[1]), daemon=True)
+    connector = multiprocessing.Process(
+        target=connect_for_ever, args=((host, port), period - 2, cores[1]), daemon=True
+    )
     connector.start()
     for each in range(period, period + 3):
         time_list("a crowd", network, node, each)
