@@ -236,7 +236,15 @@ fn address_number(ipv4: Option<SocketAddrV4>) -> u64 {
 
 /// The indices of a whole list's entries, in map order.
 pub(crate) fn order(entries: &[LeanEntry]) -> Vec<usize> {
-    let numbers = LeanEntry::walk(entries).map(|entry| address_number(entry.ipv4));
+    order_by(LeanEntry::walk(entries).map(|entry| entry.ipv4), entries)
+}
+
+/// The same for one who has their IPv4 `addresses` at hand, and so need hardly read the entries.
+fn order_by(
+    addresses: impl Iterator<Item = Option<SocketAddrV4>>,
+    entries: &[LeanEntry],
+) -> Vec<usize> {
+    let numbers = addresses.map(address_number);
     let mut order: Vec<_> = numbers.zip(0usize..).collect();
     // The IPv4 address and its port nearly always decide.
     order.sort_unstable_by_key(|(ipv4, _)| *ipv4);

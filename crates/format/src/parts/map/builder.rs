@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 
 use super::{
-    Map, order,
+    Map, order_by,
     table::{Cache, Row, Table, Traits},
 };
 use crate::{Fingerprint, LeanBody, LeanEntry, Role, form::MapError, parts::without_parts_line};
@@ -50,6 +50,12 @@ impl<'a> MapBuilder<'a> {
 
     /// A relay's id, onion key and following lines are dropped, since the hash doesn't cover them.
     pub fn push(&mut self, entry: &LeanEntry) {
+        let traits = self.numbers.of_traits(Traits::of(entry));
+        self.push_with(entry, traits);
+    }
+
+    #[inline]
+    fn push_with(&mut self, entry: &LeanEntry, traits: u32) {
         let table = &mut self.table;
         if entry.role == Role::Cache {
             let (position, entry) = (table.rows.len(), entry.clone());
@@ -60,7 +66,7 @@ impl<'a> MapBuilder<'a> {
             weight: entry.weight,
             ipv6: table.add_ipv6(entry.ipv6),
             family: self.numbers.of_family(entry.family),
-            traits: self.numbers.of_traits(Traits::of(entry)),
+            traits,
         };
         table.rows.push(row);
     }
@@ -111,13 +117,26 @@ impl Table {
     /// That of a whole list. Its entries are packed as they lie in memory, and only the rows are sorted.
     pub(in crate::parts) fn of(entries: &[LeanEntry]) -> Self {
         let mut builder = MapBuilder::new(entries.len());
-        for (index, _) in LeanEntry::walk(entries).enumerate() {
-            builder.push(&without_parts_line(entries, index));
+        // Most entries share the very strings of an earlier one, so their traits needn't be copied or hashed.
+        let mut recent: [Option<(&LeanEntry, u32)>; 256] = [None; _];
+        for (index, entry) in LeanEntry::walk(entries).enumerate() {
+            if index + 1 == entries.len() {
+                builder.push(&without_parts_line(entries, index));
+                break;
+            }
+            let slot = &mut recent[usize::from(Traits::slot(entry))];
+            let traits = match slot.filter(|(other, _)| Traits::are_shared(entry, other)) {
+                Some((_, traits)) => traits,
+                None => builder.numbers.of_traits(Traits::of(entry)),
+            };
+            *slot = Some((entry, traits));
+            builder.push_with(entry, traits);
         }
         let (mut traits, mut families) = (FirstUses::default(), FirstUses::default());
         // That of no family stays 0.
         families.number(0);
         let (by_id, mut caches) = (builder.into_table(), Vec::new());
+        let order = order_by(by_id.rows.iter().map(|row| row.ipv4), entries);
         let place = |(position, index): (usize, usize)| {
             let (cache, row) = (by_id.cache_at(index).cloned(), by_id.rows[index]);
             caches.extend(cache.map(|entry| Cache { position, entry }));
@@ -127,7 +146,13 @@ impl Table {
                 ..row
             }
         };
-        let rows = order(entries).into_iter().enumerate().map(place).collect();
+        let mut rows = Vec::from_iter(order.into_iter().enumerate().map(place));
+        // Readers go through the rows in order, and would otherwise wait for memory at each of these.
+        let mut ipv6 = Vec::with_capacity(by_id.ipv6.len());
+        for row in rows.iter_mut().filter(|row| row.ipv6 != 0) {
+            ipv6.push(by_id.ipv6[row.ipv6 as usize - 1]);
+            row.ipv6 = ipv6.len() as u32;
+        }
         let used = traits
             .old
             .iter()
@@ -135,7 +160,7 @@ impl Table {
         Self {
             rows,
             traits: used.collect(),
-            ipv6: by_id.ipv6,
+            ipv6,
             caches,
         }
     }

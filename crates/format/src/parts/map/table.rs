@@ -154,6 +154,22 @@ impl Traits {
         }
     }
 
+    /// A quick hash, which is the same for entries that share their strings.
+    #[inline]
+    pub fn slot(entry: &LeanEntry) -> u8 {
+        let [version, policy] =
+            [entry.version.as_str(), entry.policy.as_str()].map(|it| it.as_ptr().addr() as u64);
+        let mixed = version ^ policy.rotate_left(21) ^ u64::from(entry.flags.bits()) << 48;
+        (mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+    }
+
+    /// If this holds, the two have the same traits.
+    #[inline]
+    pub fn are_shared(a: &LeanEntry, b: &LeanEntry) -> bool {
+        (a.role, a.flags) == (b.role, b.flags)
+            && (&a.version, &a.policy, &a.extension) == (&b.version, &b.policy, &b.extension)
+    }
+
     /// As in an entry's line, with no line end.
     fn spell(&self, out: &mut Vec<u8>) {
         let mut line = Line::start(out, self.role.keyword());
