@@ -51,3 +51,17 @@ In a crowd of empty caches they refuse at once, or have a feed already. A cache 
 | Two listed caches, and a limit by the link | Built. The 2,000 took 14.5 s, and authorities sent 0.034 snapshots a cache, as before. [Real ones](../speed/the-whole-network.md#2000-real-caches) took 6.6 s, from 6.4 s. The 2,000 with bad caches were not run again |
 
 The 10 s remain where both listed caches fail and a stranger has the places, as when all caches are empty. The tests are `a_listed_cache_is_asked_before_a_stranger_with_every_place` and `feeds_that_nobody_reads_do_not_fill_a_cache_that_serves`.
+
+## A third fix
+
+One host could still take every place. Now a server is full only for ranges that have a place, until as many ranges have one as there are places. Strangers' places don't count against a listed cache, and it isn't referred to them.
+An authority so feeds at most 30 in place of 8, if ranges and listed caches come in the worst order. The simulated crowds of 150 stayed within their bound of 72 feeds.
+
+| Option | Result |
+|---|---|
+| One place for each range | Not built. A crowd in one range would form a chain, and no tree |
+| Ask the authorities as soon as a feed fails | Not built. The stranger would trickle instead |
+| Count ranges, and count listed caches apart | Built |
+
+The 10 s remain for a cache that isn't listed yet, against a stranger in eight ranges or in its own, if both listed caches fail too. An authority can't tell that from a true crowd, which it must refer. For a listed cache the stranger's caches must be listed too.
+The tests are `a_range_with_every_place_keeps_out_only_its_own_hosts` and `strangers_in_many_ranges_take_no_place_of_a_listed_cache_which_is_never_referred_to_them`.
