@@ -55,3 +55,5 @@ On those seeds the p99 on simple paths is still 2 to 12% above 0.5.1's, and the 
 
 The tail that is left is a cache whose promise slips by 0.5 s, which is just when a move would cross its bytes. Several of those had at first promised least, so I guess that many clients had moved their spare blocks there.
 On seeds 21 and 22, half the margin gave 1.73 and 1.66, and scaling it by the median line as well gave 1.70 and 1.68. Neither is beyond the noise, so neither was kept.
+
+**None of this was confirmed on sockets.** Four runs on three cores of a busy machine were void for both builds, as their generators were a second late.
