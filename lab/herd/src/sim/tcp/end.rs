@@ -24,6 +24,8 @@ pub(super) struct End {
     pub address: SocketAddrV4,
     /// When it sent its part of the handshake that was answered.
     pub greeted: Duration,
+    /// Whether a server has answered the handshake.
+    pub has_answered: bool,
     /// Known once the handshake is done.
     pub congestion: Option<Congestion>,
     round_trip: Duration,
@@ -69,6 +71,7 @@ impl End {
         Self {
             address,
             greeted: Duration::ZERO,
+            has_answered: false,
             congestion: None,
             round_trip: Duration::ZERO,
             failure: None,
