@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use lanternway_net::datagram::{Exchange, Progress};
+use lanternway_net::http::{post, send_on};
 use lanternway_net::seal::{AnswerKind, Ask, QUESTION_BYTES, Question};
-use lanternway_net::wire::{MAX_PROMISE, SEALED_PATH};
+use lanternway_net::wire::{MAX_PROMISE, SEALED_PATH, WAIT};
 use lanternway_server::Limits;
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use tokio::time::{Instant, sleep};
@@ -240,7 +242,7 @@ async fn a_repair_passes_the_line_even_seconds_after_its_reply() {
 
 #[tokio::test(start_paused = true)]
 #[ignore = "long"]
-async fn the_line_ends_at_a_minute() {
+async fn the_line_ends_at_a_minute_and_a_place_lapses_once_its_client_would_have_left() {
     for short in [Short::Link, Short::Processor] {
         let (mut crowd, clients) = (Crowd::new(short).await, strangers(0..58_000));
         crowd.get_offers(&clients).await;
@@ -248,13 +250,45 @@ async fn the_line_ends_at_a_minute() {
             crowd.send(some, join).await;
         }
         let (joined, late) = (Instant::now(), strangers(58_000..58_001));
+        let waiting = Vec::from_iter(
+            clients
+                .into_iter()
+                .filter(|it| !crowd.promises(*it).is_empty() && crowd.served_at(*it).is_none()),
+        );
         crowd.send(&late, knock).await;
         crowd.listen(80.0).await;
         assert_eq!(*crowd.last(late[0]), Progress::Busy);
-        let last = clients.iter().filter_map(|it| crowd.served_at(*it)).max();
-        let ratio = (last.unwrap() - joined).div_duration_f64(MAX_PROMISE);
+        let last = waiting.iter().filter_map(|it| crowd.served_at(*it)).max();
+        let served_for = last.unwrap() - joined;
+        assert!((35..41).contains(&served_for.as_secs()), "{served_for:?}");
+        let line = served_for * waiting.len() as u32 / crowd.served(&waiting) as u32;
+        let ratio = line.div_duration_f64(MAX_PROMISE);
         // Confirmations take no time here, which flatters the processor while many are sent.
         assert!((0.9..1.25).contains(&ratio), "{short:?}: {ratio}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "long"]
+async fn a_stream_that_names_the_longest_wait_may_join_any_line_that_a_datagram_may() {
+    let (mut crowd, clients) = (Crowd::new(Short::Link).await, strangers(0..30_000));
+    crowd.get_offers(&clients).await;
+    for some in clients.chunks(30) {
+        crowd.send(some, join).await;
+    }
+    let is_let_in = async |from, wait_ms: u64| {
+        let mut request = post(SEALED_PATH, crowd.question.bytes().to_vec().into());
+        request.headers_mut().insert(WAIT, wait_ms.into());
+        let (stream, to) = (Box::new(crowd.wire.connect(from)), client(1, 1).into());
+        let reply = send_on(stream, &to, request).await;
+        reply.unwrap().status().is_success()
+    };
+    for (wait_ms, are_all_let_in) in [(29_999, false), (30_000, true)] {
+        // A few find room among the short replies.
+        let each = strangers(0..50)
+            .into_iter()
+            .map(|it| is_let_in(it, wait_ms));
+        assert_eq!(!join_all(each).await.contains(&false), are_all_let_in);
     }
 }
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt as _;
-use lanternway_net::datagram::{self, MAX_PARTS, PART_BYTES};
+use lanternway_net::datagram::{self, MAX_LINE_WAIT, MAX_PARTS, PART_BYTES};
 use lanternway_net::seal::Opened;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::super::port::Peer;
 use super::super::scheduler::{Class, MAX_SMALL_WAIT, Ticket, Unqueued, datagram_cost};
@@ -20,6 +20,9 @@ use super::{Kind, Known, Place, Question, Questions, Request};
 const START_UP: Duration = Duration::from_secs(2);
 /// How often a held question looks whether it has.
 const START_UP_POLL: Duration = Duration::from_millis(100);
+/// A client gives its place up this long after the turn that it expects. In a crowd its farewell is often lost, and all
+/// who come to the head of the line may have left.
+const MAX_OVERDUE: Duration = Duration::from_secs(10);
 /// An unopened question is expected to cost the mean of about this many replies.
 const AVERAGED_REPLIES: usize = 32;
 
@@ -60,10 +63,14 @@ impl Questions<'_> {
         transfer.ticket.opens_question = known.is_none();
         let guessed_bytes = self.state().usual_bytes[request.parts.count_ones() as usize].bytes;
         let ticket = transfer.ticket;
+        let lapses = Instant::now() + ticket.expected_wait.min(MAX_LINE_WAIT) + MAX_OVERDUE;
         tokio::select! {
             biased;
             _ = transfer.turn(guessed_bytes) => {}
             () = self.tell_until_left(request, place, &ticket) => return,
+        }
+        if Instant::now() > lapses {
+            return transfer.settle(guessed_bytes, 0);
         }
         // Boxed, so that those who wait stay small.
         Box::pin(self.answer(waiting, guessed_bytes)).await;
