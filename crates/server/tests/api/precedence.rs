@@ -8,9 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{Request, Response, StatusCode};
 use lanternway_format::{Flags, Role};
-use lanternway_net::http::{get, send_on};
+use lanternway_net::http::{get, post, send_on};
+use lanternway_net::seal::{Ask, Question};
 use lanternway_net::{Clock, Stream, wire};
-use lanternway_server::{Archive, Carrier, Limits, Server};
+use lanternway_server::{Archive, Carrier, Limits, Odds, Server};
 use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt as _, AsyncReadExt as _, AsyncWriteExt as _, BufReader};
@@ -32,7 +33,7 @@ const ONE_TURN: Duration = Duration::from_millis(500);
 
 type Connection = (Box<dyn Stream>, SocketAddr);
 
-struct Arrivals(Mutex<mpsc::UnboundedReceiver<Connection>>);
+struct Arrivals(Mutex<mpsc::UnboundedReceiver<Connection>>, Arc<Mutex<Odds>>);
 
 impl Carrier for Arrivals {
     fn poll_accept(&self, context: &mut Context<'_>) -> Poll<Connection> {
@@ -47,11 +48,15 @@ impl Carrier for Arrivals {
         Poll::Pending
     }
 
+    fn answer_by(&self, odds: Odds) {
+        *self.1.lock().unwrap() = odds;
+    }
+
     fn send(&self, _: SocketAddr, _: &[u8]) {}
 }
 
 #[derive(Clone)]
-struct Port(mpsc::UnboundedSender<Connection>);
+struct Port(mpsc::UnboundedSender<Connection>, Arc<Mutex<Odds>>);
 
 impl Port {
     async fn in_a_herd() -> Self {
@@ -67,6 +72,10 @@ impl Port {
     }
 
     fn behind(proxies: &[IpAddr]) -> Self {
+        Self::with(|server| server.behind(proxies))
+    }
+
+    fn with(configure: impl FnOnce(Server) -> Server) -> Self {
         let test = network_at(NOW as u32, |file| {
             for (port, member) in (1..).zip(&mut file.authorities[1..]) {
                 member.url = format!("http://{}:{port}", IpAddr::from(SHARED_HOST));
@@ -86,9 +95,15 @@ impl Port {
             ..Limits::default()
         };
         let (port, arrivals) = mpsc::unbounded_channel();
-        let carrier = Arc::new(Arrivals(arrivals.into()));
-        let server =
-            Server::carried(carrier, (AUTHORITY, 9).into(), archive, limits, 1).behind(proxies);
+        let carrier = Arc::new(Arrivals(arrivals.into(), Arc::default()));
+        let odds = carrier.1.clone();
+        let server = configure(Server::carried(
+            carrier,
+            (AUTHORITY, 9).into(),
+            archive,
+            limits,
+            1,
+        ));
         server.gate().open();
         tokio::spawn(server.serve(|_| async { Response::new(vec![0; 1500].into()) }));
         tokio::spawn(async move {
@@ -98,7 +113,7 @@ impl Port {
                 sleep(SECOND / 100).await;
             }
         });
-        Self(port)
+        Self(port, odds)
     }
 
     /// 500 clients a second, from 128 ranges. One in fifty is cold.
@@ -393,4 +408,42 @@ async fn an_authoritys_connection_passes_those_that_wait_to_be_accepted() {
         ahead += 1;
     }
     assert!(ahead < 100, "{ahead} went first");
+}
+
+/// For ten seconds, 500 streams a second ask for a place in line, each from the address that `from` gives for its number.
+async fn queue_on_streams(port: &Port, from: fn(u16) -> [u8; 4]) {
+    let question = Question::new(&server_key().public(), &Ask::update(NOW - 1)).unwrap();
+    for number in 0..5000 {
+        let mut request = post(wire::SEALED_PATH, question.bytes().to_vec().into());
+        request.headers_mut().insert(wire::WAIT, 30_000.into());
+        let port = port.clone();
+        tokio::spawn(async move { port.ask(from(number), request).await });
+        sleep(SECOND / 500).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_herd_narrows_the_door_but_not_for_proxies_nor_at_a_host_that_takes_uploads() {
+    let proxy = IpAddr::from([192, 0, 2, 1]);
+    let herd = |number: u16| [127, 128 | number as u8, (number >> 8) as u8, 1];
+    let cache = Port::with(|it| it.with_key(server_key()).behind(&[proxy]));
+    queue_on_streams(&cache, herd).await;
+    let odds = cache.1.lock().unwrap().clone();
+    assert!(odds.of(STRANGER.into()) < 0.5, "{odds:?}");
+    assert_eq!([proxy, PROXY.into()].map(|it| odds.of(it)), [1.0; 2]);
+
+    let authority = Port::with(|it| it.with_key(server_key()).answering_all());
+    queue_on_streams(&authority, herd).await;
+    assert_eq!(*authority.1.lock().unwrap(), Odds::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_connections_narrows_only_its_own_door_and_that_opens_once_it_ends() {
+    const NEIGHBOUR: [u8; 4] = [127, 3, 0, 2];
+    let port = Port::with(|it| it.with_key(server_key()));
+    queue_on_streams(&port, |_| NEIGHBOUR).await;
+    let odds_of = |from: [u8; 4]| port.1.lock().unwrap().of(from.into());
+    assert!(odds_of(NEIGHBOUR) < 0.5 && odds_of(STRANGER) == 1.0);
+    sleep(10 * SECOND).await;
+    assert_eq!(odds_of(NEIGHBOUR), 1.0);
 }

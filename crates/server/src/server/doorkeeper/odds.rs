@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use lanternway_format::admission::{Prefix, Width};
@@ -11,8 +10,9 @@ use lanternway_format::admission::{Prefix, Width};
 pub(super) const RETRY: Duration = Duration::from_secs(1);
 /// How often the odds are set, which is about a round trip.
 pub(super) const STEP: Duration = Duration::from_millis(200);
-/// The part of the server that connections may take, where all answers go by datagram and where none do.
-const SHARE: RangeInclusive<f64> = 0.04..=0.8;
+/// The part of the server that connections may take where all answers go by datagram. Where none do they may take all,
+/// since a refusal then calms a client and silence doesn't.
+const LEAST_SHARE: f64 = 0.04;
 /// The door is never shut.
 const LEAST_ODDS: f64 = 1.0 / 64.0;
 /// Fewer connections from one range may be chance.
@@ -118,7 +118,7 @@ impl Ledger {
         let sum = |count: fn(&Load) -> u64| self.loads.iter().map(|it| count(&it.1)).sum::<u64>();
         let (streams, datagrams) = (sum(|it| it.streams), sum(|it| it.datagrams));
         let part = 1.0 - datagrams as f64 / (streams + datagrams).max(1) as f64;
-        SHARE.start() + (SHARE.end() - SHARE.start()) * part * part
+        LEAST_SHARE + (1.0 - LEAST_SHARE) * part * part
     }
 
     /// Takes out the notes of the ranges that have their own odds, or that alone try for more than all that is `allowed`.
@@ -216,7 +216,7 @@ mod tests {
 
     #[test]
     fn the_door_widens_with_the_streams_share_of_the_answers() {
-        for (streams, datagrams, odds) in [(1, 9, 0.06), (5, 5, 0.29), (9, 0, 1.0), (0, 0, 1.0)] {
+        for (streams, datagrams, odds) in [(1, 9, 0.062), (5, 5, 0.35), (9, 0, 1.0), (0, 0, 1.0)] {
             let load = Load {
                 streams,
                 datagrams,
