@@ -52,7 +52,14 @@ What is left is seven times the floor, and less than the round trip that comes w
 5. An authority encodes its followers' delta on another thread while it writes. It still serves nothing before the write has ended.
 6. The simulation charges 3 µs a relay for a late list's first deltas. `grown` and `default` gave the same figures as before on two seeds.
 
-Steps 1 to 3 weren't measured apart.
+Steps 1 to 4 weren't measured apart, so the gain of step 4 is only reasoned.
+
+## With clients
+
+Four authorities and four caches ran on four busy cores, before watches were made to last. With 20,000 relays, a tenth of a core for each cache and 2,000 clients of maps, on one seed, the first hundredth had the list after 1.8 s in place of 3.9, and 99% after 7.4 s in place of 9.3.
+
+With 50,000 relays, a quarter of a core and 6,000 clients, that machine was too small. The old code took 10.6 s once, and left 419 without the list once. All three runs of the new code were void, since their generator fell over 0.7 s behind. One took 12.7 s.
+The other two left 1,155 and 4,177 without it. Their lists had changed more, with a delta of 28 kB in place of 4.4, and why wasn't traced. Nor was the generator's lateness, which no run of the old code had.
 
 ## What wasn't done
 
