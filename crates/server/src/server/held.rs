@@ -4,7 +4,6 @@
 //! of connections. It has no task and no buffers, and takes no download's place.
 
 use std::sync::Arc;
-use std::task::{Context, Waker};
 
 use bytes::Bytes;
 use http::header::{ORIGIN, VIA};
@@ -61,8 +60,12 @@ impl Arrivals {
         }
     }
 
-    pub(super) fn add(&self, hold: Hold, socket: Socket) {
+    pub(super) fn add(&self, hold: Hold, mut socket: Socket) {
         socket.shrink();
+        // Whatever else its peer has sent would lie in the kernel for the whole term.
+        if !socket.is_quiet() {
+            return;
+        }
         let socket = Box::new(socket);
         if let Err(refused) = self.sender.try_send(Held { hold, socket }) {
             refused.into_inner().end(StatusCode::SERVICE_UNAVAILABLE);
@@ -114,7 +117,7 @@ pub(super) async fn reply(
 
 impl Held {
     pub(super) fn has_left(&mut self) -> bool {
-        (self.socket).has_ended(&mut Context::from_waker(Waker::noop()))
+        !self.socket.is_quiet()
     }
 
     /// Answers with a bare status, and closes the connection.

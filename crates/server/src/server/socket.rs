@@ -87,11 +87,25 @@ impl Socket {
         }
     }
 
-    /// Bounds what the kernel keeps for a connection that will no longer be read.
-    pub(super) fn shrink(&self) {
+    /// Bounds what is kept for a connection that will no longer be read.
+    pub(super) fn shrink(&mut self) {
+        self.unread = Bytes::new();
+        self.progress.set_snapshot(None);
         let registered = self.registered.as_ref().map(SockRef::from);
         if let Some(socket) = self.fresh.as_ref().or(registered.as_deref()) {
             let _keeps_its_size = socket.set_recv_buffer_size(0);
+        }
+    }
+
+    /// Whether the peer has neither sent more nor closed its side. It doesn't wait.
+    pub(super) fn is_quiet(&mut self) -> bool {
+        let registered = self.registered.as_ref().map(SockRef::from);
+        match self.fresh.as_ref().or(registered.as_deref()) {
+            // The reactor's word may be a step behind.
+            Some(mut socket) => {
+                (socket.read(&mut [0])).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+            }
+            None => (self.poll_more(&mut Context::from_waker(Waker::noop()))).is_pending(),
         }
     }
 

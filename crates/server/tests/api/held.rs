@@ -80,6 +80,17 @@ async fn a_request_is_held_for_one_term() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_request_is_held_with_bytes_behind_it() {
+    let (wire, began) = (Wire::with_server(), Instant::now());
+    let loaded = [request(NOW, ""), vec![b'x'; 60_000]].concat();
+    assert_eq!(
+        reply(&mut send(&wire, client(2, 2), &loaded).await).await,
+        ""
+    );
+    assert!(began.elapsed() < SECOND);
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_request_is_held_for_a_proxy() {
     let wire = Wire::with_server();
     for header in ["x-forwarded-for: 192.0.2.1\r\n", "via: 1.1 squid\r\n"] {
