@@ -31,7 +31,7 @@ enum Conduct {
     Closing,
     /// Calls when the list comes, and then refuses every question.
     Swamped,
-    /// Has the list half a second after the others.
+    /// Has the list half a second after the others, and refuses questions meanwhile.
     Slow,
 }
 
@@ -83,7 +83,8 @@ impl Outage {
                 let has_list = stage.now() >= published;
                 if !call.head.contains(wire::WATCH_PATH) {
                     seen.lock().unwrap().polls += 1;
-                    if has_list && conduct == Swamped {
+                    let is_near = stage.now() + SECOND / 2 >= published;
+                    if has_list && conduct == Swamped || is_near && !has_list && conduct == Slow {
                         return call.reply(500, "", &[]).await;
                     }
                     let content = contents[usize::from(has_list)].clone();
@@ -184,10 +185,13 @@ async fn only_guards_hold_requests_and_three_at_a_time_and_each_has_a_new_questi
 
 #[tokio::test(start_paused = true)]
 async fn no_request_is_held_before_the_list_is_due() {
-    let outage = Outage::new([Honest; 4], SECOND);
-    let deadline = outage.client.network().schedule().deadline(Period(101));
-    outage.follow_until(deadline).await;
-    assert!(outage.seen.lock().unwrap().watches.is_empty());
+    // About a third of the clients first ask so early.
+    for _ in 0..20 {
+        let outage = Outage::new([Honest; 4], SECOND);
+        let deadline = outage.client.network().schedule().deadline(Period(101));
+        outage.follow_until(deadline).await;
+        assert!(outage.seen.lock().unwrap().watches.is_empty());
+    }
 }
 
 #[tokio::test(start_paused = true)]
