@@ -1,6 +1,6 @@
 # Guards call when a late list comes
 
-Watches are no longer renewed, and no longer replace polls. [The last section](#watches-are-not-renewed) says why.
+Each watch is now [replaced after a term](watches-that-last.md). Watches are no longer renewed, and no longer replace polls. [The last section](#watches-are-not-renewed) says why.
 
 ## The problem
 
