@@ -256,8 +256,11 @@ async fn the_line_ends_at_a_minute_and_a_place_lapses_once_its_client_would_have
                 .filter(|it| !crowd.promises(*it).is_empty() && crowd.served_at(*it).is_none()),
         );
         crowd.send(&late, knock).await;
-        crowd.listen(80.0).await;
+        crowd.listen(5.0).await;
         assert_eq!(*crowd.last(late[0]), Progress::Busy);
+        crowd.send(&late, knock).await;
+        crowd.listen(75.0).await;
+        assert!(matches!(crowd.last(late[0]), Progress::Offered { .. }));
         let last = waiting.iter().filter_map(|it| crowd.served_at(*it)).max();
         let served_for = last.unwrap() - joined;
         assert!((35..41).contains(&served_for.as_secs()), "{served_for:?}");
