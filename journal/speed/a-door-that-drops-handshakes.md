@@ -41,10 +41,12 @@ That is 30.6 s, or 1.23 floors. Only a client that hears fewer guards could go b
 | The door, with the same clients | 0 | 36.9 | 71% |
 | The door, with calmer clients | 0 | 33.8 | 75% |
 
-At ten times the capacity the inbound links are offered up to 25 times what they carry. Goodput stays between 55 and 72% of the links from the ninth second until clients give up.
+At ten times the capacity the inbound links are offered about 25 times what they carry. Goodput stays between 55 and 72% of the links from the ninth second until clients give up.
 That needs **places that lapse**. Farewells are lost, so after 50 s nearly every reply went to a client that had left, and goodput fell to a tenth. A fixed term of 39 s cured a third of that, and the client's own rule, 10 s past the promise, the rest.
 
 With everyone behind one address, the line's estimate runs high. Offers up to 48 s gave 47.7 and 36.9 s on seeds 5101 and 5102, and offers up to 59 s gave 39.4 and 34.5.
+
+`lasting-overload` is no collapse, and the door does nothing for it: 3% give up at 10 s, as before. With patience its p99 is 10.8 s, beside a floor of 6.4. Each client hears four guards there too, and goodput is a fifth lower while clients come.
 
 ## How handshakes are dropped
 
@@ -82,6 +84,6 @@ It sent again each copy of a packet that had timed out, which made the collapse 
 - **A smaller share for offers,** 15% in place of 25%, gained a second, and showed each client to one more server.
 - **Promises that count the lasting rate of offers** cost 1.5 s.
 - **A door at the authorities** took the half without datagrams from 325 never served to 83. It would drop relays' uploads, whose addresses are too many for the kernel's program.
-- **Crowds without datagrams still leave some behind** at this load: 7% of a crowd that half lacks them, and 21% of one that wholly does, on seed 5101 with calmer clients. The caches' links are idle by then, and the authorities' is jammed. At ten times the capacity 7% of such clients are served, beside 43% of the others.
+- **Crowds without datagrams still leave some behind** at this load: 7% of a crowd that half lacks them, and 21% of one that wholly does, on seed 5101 with calmer clients. The caches' links are idle by then, and the authorities' is jammed. At ten times the capacity 6% of such clients are served, beside 43% of the others.
 - **Fourteen addresses that hold the whole crowd** take 1.8 floors, since each has a line of its own, in which even confirmations wait. Sending those at once gained 5 s of 48.
 - **Plain requests** make no line of questions, so a crowd of only those meets no door.
