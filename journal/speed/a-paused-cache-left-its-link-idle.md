@@ -65,3 +65,23 @@ Leaving knocks unanswered was also worse with the fix alone: 7,170 gave up for 6
 ## The floor
 
 The lab's floor now counts processors, at one datagram read, one agreement and one send for each client: 82 µs. At 0.06 six caches have 96 µs for each client that arrives, so the links still set the floor of 6.5 s.
+
+## The result
+
+These have all of the above, the door, and the client that pauses in a crowd. The last rows give each cache its true share, with `--set run.caches=4 --set clients.count=30000` and no shrinking. Each figure is one run.
+
+| Size | Share | Gave up at 10 s: before | After | p99 if clients wait a minute | Floor |
+|---|---|---|---|---|---|
+| Shrunk three times, seed 1 | 0.13 | 43% | Not run | 11.7 s | 6.5 |
+| | 0.06 | 82 to 89% | 33% | 20.8 s | 6.5 |
+| Four caches, seed 9402 | 0.13 | 1.2% | 0.6% | 10.1 s, which is that of the run with 10 s | 5.8 |
+| | 0.06 | 59% | 9% | 11.6 s | 5.8 |
+| Four caches, seed 1 | 0.06 | | | 13.8 s | 6.6 |
+
+So caches at their true share are at about twice the floor, and **the shrunk load at 0.06 misses that.** There a cache has a fiftieth of a core. The lab stops it for up to 200 ms, which is longer than the link's queue can last, and the stopping takes a fifth of the share.
+A client then costs about 200 µs: 75 for its delta, 45 for two offers and a confirmation, 20 for connections, and the rest for the stops. Twice the floor allows about 160. No run had idle cores, and none had a real quota in place of the lab's signals.
+
+## A crowd behind a few addresses
+
+With all clients behind ten addresses, at 0.06 and a minute's wait, the **simulated** p99 is 26.6 s. It is 35.3 without the two changes here and the client's pauses, and 13.5 with a whole core. On sockets it was 51 s, in a void run.
+Such a crowd waits in side lines, and only the common line raises the turns' part of the time above a quarter. Counting side lines too gave 21.2 s. It wasn't kept: one range could then fill its own line, and cut the reading of everyone's datagrams to an eighth during its flood.
