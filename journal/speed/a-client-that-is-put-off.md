@@ -55,8 +55,8 @@ These ran on seed 1, without the door unless said.
 | A quarter, streams paused for all clients, no stream beside a place, and stalls and promises counted as busy | All finish, in 48 s; without the pause between questions a fifth don't | It failed three tests of liars and forgers. Without counting stalls and promises it passed, at 51 s |
 | That, against eleven liars | They held a client for 97 s in place of 27, and with short promises for 51 in place of 12 | So the share is a fifth, offers are kept, and a broken promise buys no pause |
 | Pausing a stream after a refusal, for clients without a place too | 4% without a list in place of 24% | Four busy guards and forged refusals then kept the list away. With the door it gains nothing |
-| Keeping the last retries for those streams | Not measured on a crowd | It undid most of the pause, and failed a test |
-| No stream at all beside silence | 32.5 s in place of 46.6 | A bound, and no proposal |
+| Keeping the last retries for those streams | The row above had a first version of it | It undid most of the pause, and failed a test |
+| No stream at all beside silence | Where all have datagrams, 32.5 s in place of 46.6 | A bound, and no proposal |
 | The second guard's stream after 1.65 s | 51.2 s in place of 47.6 | |
 | A knock as the second question; tripling the pauses between knocks; a knock beside each stream | Within 3% | |
 | A third of the servers as a crowd | 49.2 s in place of 51.2 | It failed two tests |
