@@ -32,7 +32,7 @@ pub(crate) async fn run(
     let path = Arc::new(Metered(assignment.path.clone(), effort.meter.clone()));
     let mut rng = SmallRng::seed_from_u64(assignment.visit.seed);
     // It never sleeps.
-    let mut watches = Watches::new(path.clone(), Default::default);
+    let watches = Watches::new(path.clone(), Default::default);
     let mut retries = Retries::default();
     let mut comparer = Comparer {
         library,

@@ -12,7 +12,7 @@ use lanternway_download::pace::{Try, poll_interval};
 use lanternway_download::{Offence, OtherBase, Outcome, Report, Watches};
 use lanternway_format::{LeanDocument, Period};
 use lanternway_net::Endpoint;
-use lanternway_net::time::{Instant, sleep_until};
+use lanternway_net::time::{Instant, sleep_until, timeout_at};
 
 use crate::{Client, Mirror, Via};
 use crate::{
@@ -115,6 +115,12 @@ impl Client {
             // The program may have removed one meanwhile.
             let named = self.held().mirrors.named.clone();
             waiting.retain(|party| !matches!(party, Party::Named(it) if !named.contains(it)));
+            // A guard that has called waits for no mirror.
+            let mut servers_place = waiting.iter().position(|it| *it == Party::Servers);
+            if let Some(place) = servers_place.take_if(|_| watches.is_some_and(Watches::has_call)) {
+                waiting.make_contiguous()[..=place].rotate_right(1);
+                has_news = true;
+            }
             let lease = (started.iter().filter_map(|it| it.lease.upgrade()?.end())).max();
             // A download that is cut off sooner says nothing of its sources.
             let least = policy.patience * SILENT_PATIENCES;
@@ -165,6 +171,7 @@ impl Client {
                     continue;
                 }
                 ended = next_to_end(&mut running) => ended,
+                () = call(watches), if servers_place.is_some() => continue,
                 ended = next_to_end(&mut polls), if !polls.is_empty() => ended,
                 () = sleep_until(wakeup.unwrap_or_else(Instant::now)), if wakeup.is_some() => continue,
             };
@@ -177,7 +184,9 @@ impl Client {
                 && !self.all_say_begun(attempt.wanted, &brought.report);
             let first = started.iter().find(|it| it.party == party).cloned();
             polls.extend(
-                first.map(|it| Box::pin(self.poll(it, attempt, newest_of(&brought.report)))),
+                first.map(|it| {
+                    Box::pin(self.poll(it, attempt, watches, newest_of(&brought.report)))
+                }),
             );
             match party {
                 Party::Servers => self.handle_servers(&brought.report, &mut waiting),
@@ -212,23 +221,25 @@ impl Client {
         &self,
         first: Started,
         mut attempt: Try,
+        watches: Option<&Watches>,
         mut seen: Option<Period>,
     ) -> (Haul, Party) {
         let interval = poll_interval(self.schedule()).min(SLOW);
         let Started { party, mut at, .. } = first;
+        let watches = watches.filter(|_| party == Party::Servers);
         attempt.time_to_top = None;
         loop {
             // A pause from the end of a visit would tell a mirror how many deltas were applied.
             while at <= Instant::now() {
                 at += interval;
             }
-            sleep_until(at).await;
+            let _called_or_due = timeout_at(at, call(watches)).await;
             // The program may have removed it meanwhile.
             if !self.parties().contains(&party) {
                 continue;
             }
             let brought =
-                Box::pin(self.ask_party(&party, attempt, None, &Lease::default(), seen)).await;
+                Box::pin(self.ask_party(&party, attempt, watches, &Lease::default(), seen)).await;
             if brought.via != Via::Unchanged {
                 return (brought, party);
             }
@@ -391,5 +402,13 @@ impl Haul {
         if later.via != Via::Unchanged {
             self.via = later.via;
         }
+    }
+}
+
+/// Waits for a guard's call, which comes only to a client that has watches.
+async fn call(watches: Option<&Watches>) {
+    match watches {
+        Some(watches) => watches.call().await,
+        None => std::future::pending().await,
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lanternway_client::Client;
+use lanternway_client::{Builder, Client};
 use lanternway_format::{Document, Period, Timestamp};
 use lanternway_net::datagram::WATCH_TERM;
 use lanternway_net::wire;
@@ -53,10 +53,14 @@ struct Outage {
 
 impl Outage {
     fn new(guards: [Conduct; 4], late: Duration) -> Self {
+        Self::of(guards, late, |client| client)
+    }
+
+    fn of(guards: [Conduct; 4], late: Duration, edit: impl Fn(Builder) -> Builder) -> Self {
         let stage = Stage::new(HOUR, FALLBACK..FALLBACK + 4);
         let caches = [0, 1, 2, 3].map(|number| cache(number, true));
         let [old, new] = [100, 101].map(|period| stage.list(period, &caches, 0..9));
-        let client = stage.client().holding(old.clone()).build().unwrap();
+        let client = edit(stage.client()).holding(old.clone()).build().unwrap();
         let outage = Self {
             published: stage.top_of(101) + late,
             stage,
@@ -228,4 +232,29 @@ async fn no_request_is_held_through_a_proxy_once_the_list_has_expired() {
     };
     let (before, ()) = tokio::join!(count, outage.follow_until(expiry + 600 * SECOND));
     assert!(before > 0 && outage.seen.lock().unwrap().watches.len() == before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn watches_go_on_when_an_outage_lasts_into_another_period() {
+    for late_s in (3600..4200).step_by(50) {
+        let outage = Outage::new([Lulling, Lulling, Honest, Honest], late_s * SECOND);
+        let delay = outage.delay().await;
+        assert!(delay < SECOND / 2, "{late_s}: {delay:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_is_heard_and_followed_while_a_mirror_is_silent() {
+    const MIRROR: u16 = 30;
+    for late_s in (600..720).step_by(4) {
+        let mirror = |it: Builder| it.mirrors([format!("{}/lists/", url(MIRROR)).parse().unwrap()]);
+        let outage = Outage::of([Honest; 4], late_s * SECOND, mirror);
+        outage.stage.put(MIRROR, |mut call| async move {
+            call.hang_up().await;
+            Ok(())
+        });
+        let delay = outage.delay().await;
+        assert!(outage.stage.dialled.lock().unwrap().contains(&MIRROR));
+        assert!(delay < SECOND / 2, "{late_s}: {delay:?}");
+    }
 }

@@ -79,8 +79,9 @@ impl Watches {
         }
     }
 
-    /// Keeps the watches up, and waits until a guard says that it has the list. Cancelling this loses nothing.
-    pub async fn call(&mut self) {
+    /// Keeps the watches up while no download has them, and waits until a guard says that it has the list. Cancelling
+    /// this loses nothing.
+    pub async fn call(&self) {
         self.state().is_downloading = false;
         // One may have come from a guard whose denial the last download was still waiting for.
         if self.state().call.as_ref().is_none_or(|it| it.is_heeded) {
@@ -88,6 +89,11 @@ impl Watches {
             poll_fn(|context| self.poll_call(context)).await;
         }
         (self.state().call.iter_mut()).for_each(|it| it.is_heeded = true);
+    }
+
+    /// Whether a call is yet to be followed.
+    pub fn has_call(&self) -> bool {
+        self.state().call.is_some()
     }
 
     /// Ends all watches, as the list is no longer waited for.
@@ -156,7 +162,10 @@ impl Watches {
     /// A download begins, from the base of its `quest` to its wanted period, with these guards to poll.
     pub(crate) fn begin(&self, quest: (Option<Period>, Period), guards: Vec<Endpoint>, seed: u64) {
         let mut state = self.state();
-        if state.quest != quest {
+        if state.is_late && quest == (state.quest.0, state.quest.1.next()) {
+            // The outage has lasted into another period.
+            (state.quest, state.spent) = (quest, Vec::new());
+        } else if state.quest != quest {
             *state = State {
                 quest,
                 ..State::default()
@@ -194,16 +203,25 @@ impl Watches {
         let mut state = self.state();
         let is_there = |it: &Watch| it.guard.endpoint == guard.endpoint;
         (state.watches).retain(|it| !is_there(it) || it.is_held);
-        if state.may_watch(&guard.endpoint) && !state.watches.iter().any(is_there) {
+        if let Some(watch) = state.watches.iter_mut().find(|it| is_there(it)) {
+            watch.ask = ask;
+        } else if state.may_watch(&guard.endpoint) {
             state.watches.push(Watch::new(guard.clone(), ask, true));
         }
     }
 
-    pub(crate) fn finish(&self, report: &Report, asked_witnesses: bool, is_cut_off: bool) {
+    /// A download has ended. It was `past_the_top` of the wanted period, and may have been answered by nobody.
+    pub(crate) fn finish(
+        &self,
+        report: &Report,
+        asked_witnesses: bool,
+        past_the_top: bool,
+        is_cut_off: bool,
+    ) {
         let state = &mut *self.state();
         // Witnesses are first asked when the list is due.
         state.was_denied = report.stale_answers() > 0 && (state.was_denied || asked_witnesses);
-        state.is_late |= state.was_denied;
+        state.is_late |= state.was_denied || past_the_top && report.stale_answers() > 0;
         state.is_cut_off = is_cut_off;
         state.call.take_if(|it| it.is_heeded);
         if report.outcome == Outcome::Current {

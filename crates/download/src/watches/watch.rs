@@ -33,7 +33,7 @@ pub(super) struct Watch {
     /// Whether it is a request on a stream.
     pub is_held: bool,
     /// What the guard had no answer to.
-    ask: Ask,
+    pub ask: Ask,
     term: Option<(Boxed<()>, Step)>,
 }
 
