@@ -294,7 +294,6 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Every miss of the download, and its attempt](speed/every-miss-and-its-attempt.md).
 - [What doesn't grow with the network: each target, and what stands in its way](speed/what-does-not-grow.md).
 - [Where the time goes](speed/where-the-time-goes.md).
-- [An overload and a late list on separate machines](speed/an-overload-on-separate-machines.md).
 - [Measuring release 0.6 against 0.5.1](speed/measuring-release-0.6.md).
 - [The figures of earlier releases](speed/figures-of-earlier-releases.md).
 - [A large network's witnesses are asked no faster than they answer](speed/witnesses-take-turns.md).
@@ -302,6 +301,15 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 ### Measured after release 0.6
 
 - [What the fixes after release 0.6 cost](speed/what-the-fixes-after-0.6-cost.md).
+- [A client that is put off sends less](speed/a-client-that-is-put-off.md).
+- [A door that drops handshakes](speed/a-door-that-drops-handshakes.md).
+- [A late list at a cache](speed/a-late-list-at-a-cache.md).
+- [A paused cache left its link idle](speed/a-paused-cache-left-its-link-idle.md).
+- [An overload and a late list on separate machines](speed/an-overload-on-separate-machines.md).
+- [Why dead guards and bytes were left](speed/dead-guards-and-bytes.md).
+- [Requests faulted their pages in](speed/requests-faulted-their-pages-in.md).
+- [The last block in a long line](speed/the-last-block-in-a-long-line.md).
+- [A watch lasts a term, and is then replaced](speed/watches-that-last.md).
 
 ## Bugs
 
@@ -1293,3 +1301,25 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [A read was given up before its disk had stalled](bugs/a-read-was-given-up-before-its-disk-had-stalled.md).
 - [A missing file of ids freed a dropped relay](bugs/a-missing-file-freed-a-dropped-relay.md).
 - [Asking for votes filled thin ports](bugs/asking-for-votes-filled-thin-ports.md).
+- [A held request pinned up to a megabyte in the kernel](bugs/a-held-request-pinned-a-megabyte.md).
+- [A late stop left uploads outside a voiding](bugs/a-late-stop-left-uploads-outside-a-voiding.md).
+- [A liar can have an upload listed late](bugs/a-liar-can-list-an-upload-late.md).
+- [A line that stayed slow was believed](bugs/a-line-that-stayed-slow-was-believed.md).
+- [A long stale lie ousted the true update](bugs/a-long-stale-lie-ousted-the-true-update.md).
+- [One mirror revived an expired list](bugs/a-mirror-revived-an-expired-list.md).
+- [A new archive let the oldest votes expire](bugs/a-new-archive-let-the-oldest-votes-expire.md).
+- [A relay was sanctioned with its address's next tenant](bugs/a-relay-was-sanctioned-with-the-next-tenant.md).
+- [A renamed section undid a farewell](bugs/a-renamed-section-undid-a-farewell.md).
+- [A cache that its cap had closed undid a farewell when it reopened](bugs/a-reopened-cache-undid-a-farewell.md).
+- [A revoked relay stayed out after a start that was cut off](bugs/a-revoked-relay-stayed-out-after-a-cut-off-start.md).
+- [A second address lost its place while its relay was down](bugs/a-second-address-lost-its-place.md).
+- [A scanner's short fault counted against a relay](bugs/a-short-fault-counted-against-a-relay.md).
+- [A silent mirror made a client deaf to calls](bugs/a-silent-mirror-made-a-client-deaf-to-calls.md).
+- [A start read its data before it held the lease](bugs/a-start-read-its-data-before-it-held-the-lease.md).
+- [A suspended agent dated its start later](bugs/a-suspended-agent-dated-its-start-later.md).
+- [A test took the third guard for the second](bugs/a-test-took-the-third-guard-for-the-second.md).
+- [All holders lost their disks within a refill](bugs/all-holders-lost-their-disks-within-a-refill.md).
+- [An undone voiding lifted old uploads over the floor](bugs/an-undone-voiding-lifted-old-uploads-over-the-floor.md).
+- [Does a crowd make an authority serve late?](bugs/crowds-and-late-authorities.md)
+- [Only agents that had the family key left its trace](bugs/only-agents-with-the-key-left-its-trace.md).
+- [Watches ended when an outage crossed a second top](bugs/watches-ended-at-an-outages-second-top.md).
