@@ -10,7 +10,7 @@ Once half of the servers that it has asked put it off, a client now pauses for a
 | A stream that was no help, before another stands in for datagrams | Three times that time, and 10 s at most. Without a place, a refusal is still retried on a stream as before |
 | An authority that is busy or silent | 10 s, before the next authority |
 
-A client with a place also keeps its other offers, and doesn't ask for them again. It keeps a place for up to a minute, though it believes only 30 s. It knocks once two streams have connected and brought nothing. The rule that doubled a stream's patience for each refusal is gone.
+A client with a place also keeps its other offers, and doesn't ask for them again. It knocks once two streams have connected and brought nothing. The rule that doubled a stream's patience for each refusal is gone.
 
 ## Results
 
@@ -26,6 +26,8 @@ All figures are **simulated**, and nothing was run on sockets. The load is `last
 | | New | 1,069; 1,245 | | 13; 13 | 8.2 | 3,500; 3,600 | 9,400; 9,000 |
 
 So the client sends far less and is seen by fewer, but **by itself it doesn't end the collapse,** and it does nothing for a crowd that half lacks datagrams. Shrunk six times, on seed 1 and with the door, it takes 32.5 s, or 1.31 floors. Authorities accept more connections than before, which was not traced.
+
+The new client of these runs also kept a place for 70 s, which was [taken back](#what-stands-in-the-way-at-ten-times). That moved the 32.5 s by 0.1 s, but flatters the next figure.
 
 At ten times the capacity, shrunk 36 times, 5,325 of 7,500 have no list after three minutes, where 6,621 had none.
 
@@ -72,11 +74,13 @@ The inbound links are then five times overfull throughout, so most clients hear 
 
 | | Of 7,500, without a list after three minutes |
 |---|---|
-| Places given up after 40 s | 6,249 |
-| **As kept** | 4,592 |
+| **As kept:** places given up after 40 s | 6,249 |
+| Places kept for 70 s, and believed for 30 | 4,592 |
 | Places believed for a minute | 5,315 |
 | And an abandoned stream is reset, so that its kernel stops repeating the request | 3,408 |
 | And knocks after a busy download, and repeats at least the time waited apart | 2,541; without the reset, 5,542 |
 | And no stream once a datagram was answered, with any two busy servers as a crowd | 945 |
+
+Keeping places was taken back. Servers now drop a place after 40 s, since they can't tell this client from one of 0.6, which has left by then. These trials predate that.
 
 The reset is the next step. It was tried only in the simulator, since it must be kept from the servers' own requests, which share the transport. The last row would give a forger the list to withhold.

@@ -44,13 +44,6 @@ fn a_client_with_a_place_asks_more_rarely_the_longer_it_has_waited() {
 }
 
 #[test]
-fn a_place_is_kept_in_a_line_that_is_longer_than_the_client_believes() {
-    let run = net([Lined(55 * SECOND); 4], &[Busy; 3]).warm(0);
-    assert_eq!(run.report.way, Some(Way::Datagram));
-    assert!(run.took < 57 * SECOND, "{:?}", run.took);
-}
-
-#[test]
 fn a_client_without_datagrams_slows_down_as_others_do() {
     for datagrams in [true, false] {
         let mut net = net([Crowded; 4], &[Crowded; 40]);

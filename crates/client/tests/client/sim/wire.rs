@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternway_download::Server;
 use lanternway_download::machine::{self, Action, Answer, Event, LinkId};
-use lanternway_net::datagram::MAX_LINE_WAIT;
 use lanternway_net::http::HttpError;
 
 use super::pulls::Pulled;
@@ -175,7 +174,6 @@ impl<'a> Wire<'a> {
             Some(Conduct::Deferring) => Event::Queue(Duration::from_secs(60)),
             Some(Conduct::ForgedBusy) => Event::Answer(Answer::Busy(Vec::new())),
             Some(Conduct::Lined(wait) | Conduct::FalselyLined(wait)) => {
-                let wait = wait.min(MAX_LINE_WAIT);
                 Event::Offered { wait, round_trip }
             }
             Some(conduct) if knocks && conduct != Conduct::Busy => Event::Offered {
@@ -193,7 +191,7 @@ impl<'a> Wire<'a> {
             self.conduct(self.links[&id].0),
         );
         if let Some(Conduct::Lined(wait) | Conduct::FalselyLined(wait)) = conduct {
-            self.tell(at, id, Event::Queue(wait.min(MAX_LINE_WAIT)));
+            self.tell(at, id, Event::Queue(wait));
             at += wait;
         }
         if !matches!(conduct, Some(Conduct::FalselyLined(_))) {
