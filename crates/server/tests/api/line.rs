@@ -242,7 +242,7 @@ async fn a_repair_passes_the_line_even_seconds_after_its_reply() {
 
 #[tokio::test(start_paused = true)]
 #[ignore = "long"]
-async fn the_line_ends_at_a_minute_and_a_place_lapses_once_its_client_would_have_left() {
+async fn the_line_ends_at_a_minute() {
     for short in [Short::Link, Short::Processor] {
         let (mut crowd, clients) = (Crowd::new(short).await, strangers(0..58_000));
         crowd.get_offers(&clients).await;
@@ -250,22 +250,14 @@ async fn the_line_ends_at_a_minute_and_a_place_lapses_once_its_client_would_have
             crowd.send(some, join).await;
         }
         let (joined, late) = (Instant::now(), strangers(58_000..58_001));
-        let waiting = Vec::from_iter(
-            clients
-                .into_iter()
-                .filter(|it| !crowd.promises(*it).is_empty() && crowd.served_at(*it).is_none()),
-        );
         crowd.send(&late, knock).await;
         crowd.listen(5.0).await;
         assert_eq!(*crowd.last(late[0]), Progress::Busy);
         crowd.send(&late, knock).await;
         crowd.listen(75.0).await;
         assert!(matches!(crowd.last(late[0]), Progress::Offered { .. }));
-        let last = waiting.iter().filter_map(|it| crowd.served_at(*it)).max();
-        let served_for = last.unwrap() - joined;
-        assert!((35..41).contains(&served_for.as_secs()), "{served_for:?}");
-        let line = served_for * waiting.len() as u32 / crowd.served(&waiting) as u32;
-        let ratio = line.div_duration_f64(MAX_PROMISE);
+        let last = clients.iter().filter_map(|it| crowd.served_at(*it)).max();
+        let ratio = (last.unwrap() - joined).div_duration_f64(MAX_PROMISE);
         // Confirmations take no time here, which flatters the processor while many are sent.
         assert!((0.9..1.25).contains(&ratio), "{short:?}: {ratio}");
     }
@@ -293,6 +285,18 @@ async fn a_stream_that_names_the_longest_wait_may_join_any_line_that_a_datagram_
             .map(|it| is_let_in(it, wait_ms));
         assert_eq!(!join_all(each).await.contains(&false), are_all_let_in);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_place_lapses_ten_seconds_after_its_promised_turn() {
+    let (mut crowd, clients) = (Crowd::new(Short::Processor).await, strangers(0..2000));
+    crowd.queue(&clients).await;
+    crowd.listen(1.0).await;
+    crowd.wire.agreement_us.store(20_000, Relaxed);
+    crowd.listen(40.0).await;
+    let delay = |it: &SocketAddr| Some(crowd.served_at(*it)? - *crowd.promises(*it).first()?);
+    let longest = clients.iter().filter_map(delay).max().unwrap();
+    assert!((9..11).contains(&longest.as_secs()), "{longest:?}");
 }
 
 #[tokio::test(start_paused = true)]
