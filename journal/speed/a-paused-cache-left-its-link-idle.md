@@ -84,4 +84,12 @@ A client then costs about 200 µs: 75 for its delta, 45 for two offers and a con
 ## A crowd behind a few addresses
 
 With all clients behind ten addresses, at 0.06 and a minute's wait, the **simulated** p99 is 26.6 s. It is 35.3 without the two changes here and the client's pauses, and 13.5 with a whole core. On sockets it was 51 s, in a void run.
-Such a crowd waits in side lines, and only the common line raises the turns' part of the time above a quarter. Counting side lines too gave 21.2 s. It wasn't kept: one range could then fill its own line, and cut the reading of everyone's datagrams to an eighth during its flood.
+Such a crowd waits in side lines, and only the common line raised the turns' part of the time above a quarter. Counting side lines too gave 21.2 s. It wasn't kept: one range could then fill its own line, and cut the reading of everyone's datagrams to an eighth during its flood.
+
+Turns now get at least the shares of the wide ranges that have side lines. That needs fourteen ranges to reach seven eighths, and so many could fill the common line anyway. A crowd in four ranges or fewer gains nothing.
+
+| **Simulated** p99 at 0.06, seeds 1 to 3 | Ten addresses | Forty |
+|---|---|---|
+| Before | 26.9, 29.4, 27.4 | 16.3, 17.2, 17.3 |
+| The larger of the line's part and the shares | 19.9, 27.6, 18.0 | The same |
+| Their sum, with each side line counted | 21.8, 23.1 | 16.5, 19.7 |

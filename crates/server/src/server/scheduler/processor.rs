@@ -100,8 +100,13 @@ impl Processor {
     }
 
     /// Notes that turns waited for reading, while a new question would wait for `line_s`.
-    pub(super) fn hold_up(&mut self, took: Duration, line_s: f64) {
-        let share = (line_s / LONG_LINE_S).clamp(*WORK_SHARE.start(), *WORK_SHARE.end());
+    ///
+    /// A crowd behind a few addresses waits in side lines, so turns also get the `share_aside` that those are sure of.
+    /// Their length doesn't count, or one range could fill its own and keep everyone's datagrams unread.
+    pub(super) fn hold_up(&mut self, took: Duration, line_s: f64, share_aside: f64) {
+        let share = (line_s / LONG_LINE_S)
+            .max(share_aside)
+            .clamp(*WORK_SHARE.start(), *WORK_SHARE.end());
         self.owed_s += took.min(MAX_STEP).as_secs_f64() * share / (1.0 - share);
     }
 }

@@ -2,13 +2,17 @@
 
 use super::*;
 
-/// The part of the time that turns get while the socket never runs dry.
+/// The part of the time that turns get beside a common line of this length.
 fn share_of_turns(line_s: f64) -> f64 {
     let mut link = Link::new();
     while (link.scheduler.backlog_bytes() as f64) < line_s * link.scheduler.bytes_per_s {
         link.ask_as_stranger(Class::Datagram, DELTA_BYTES).unwrap();
     }
-    let scheduler = &mut link.scheduler;
+    share_while_reading(&mut link.scheduler)
+}
+
+/// The part of the time that turns get while the socket never runs dry.
+fn share_while_reading(scheduler: &mut Scheduler<usize>) -> f64 {
     let slices = (1000..2000).filter(|&step| {
         let is_owed = scheduler.owes_slice(TICK * step);
         if is_owed {
@@ -97,4 +101,22 @@ fn one_long_pause_sets_off_no_long_burst_and_nor_do_pauses_that_are_over() {
     }
     link.idle(4000);
     assert!(burst_after(&mut link, 100) < 0.03);
+}
+
+#[test]
+fn side_lines_have_their_shares_of_the_processor_and_one_wide_range_has_one() {
+    for (is_one_range, share) in [(false, 0.625), (true, 0.25)] {
+        let mut link = Link::new();
+        for host in 0..10 {
+            let party = client([10, if is_one_range { 0 } else { host }, host, 1]);
+            // It is in debt for longer than the test lasts.
+            link.scheduler.charge_ranges(None, party, 1e9);
+            for _ in 0..1000 {
+                let ticket = link.scheduler.join(link.now, party, Class::Datagram);
+                link.enter(ticket, DELTA_BYTES);
+            }
+        }
+        let found = share_while_reading(&mut link.scheduler);
+        assert!((found - share).abs() < 0.01, "{found} for {share}");
+    }
 }
