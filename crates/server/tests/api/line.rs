@@ -242,7 +242,7 @@ async fn a_repair_passes_the_line_even_seconds_after_its_reply() {
 
 #[tokio::test(start_paused = true)]
 #[ignore = "long"]
-async fn the_line_ends_at_a_minute() {
+async fn the_line_ends_at_a_minute_and_a_place_lapses_once_its_client_would_have_left() {
     for short in [Short::Link, Short::Processor] {
         let (mut crowd, clients) = (Crowd::new(short).await, strangers(0..58_000));
         crowd.get_offers(&clients).await;
@@ -250,14 +250,22 @@ async fn the_line_ends_at_a_minute() {
             crowd.send(some, join).await;
         }
         let (joined, late) = (Instant::now(), strangers(58_000..58_001));
+        let waiting = Vec::from_iter(
+            clients
+                .into_iter()
+                .filter(|it| !crowd.promises(*it).is_empty() && crowd.served_at(*it).is_none()),
+        );
         crowd.send(&late, knock).await;
         crowd.listen(5.0).await;
         assert_eq!(*crowd.last(late[0]), Progress::Busy);
         crowd.send(&late, knock).await;
         crowd.listen(75.0).await;
         assert!(matches!(crowd.last(late[0]), Progress::Offered { .. }));
-        let last = clients.iter().filter_map(|it| crowd.served_at(*it)).max();
-        let ratio = (last.unwrap() - joined).div_duration_f64(MAX_PROMISE);
+        let last = waiting.iter().filter_map(|it| crowd.served_at(*it)).max();
+        let served_for = last.unwrap() - joined;
+        assert!((35..41).contains(&served_for.as_secs()), "{served_for:?}");
+        let line = served_for * waiting.len() as u32 / crowd.served(&waiting) as u32;
+        let ratio = line.div_duration_f64(MAX_PROMISE);
         // Confirmations take no time here, which flatters the processor while many are sent.
         assert!((0.9..1.25).contains(&ratio), "{short:?}: {ratio}");
     }

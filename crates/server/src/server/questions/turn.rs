@@ -7,7 +7,6 @@ use bytes::Bytes;
 use futures_util::FutureExt as _;
 use lanternway_net::datagram::{self, MAX_LINE_WAIT, MAX_PARTS, PART_BYTES};
 use lanternway_net::seal::Opened;
-use lanternway_net::wire::MAX_PROMISE;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::super::port::Peer;
@@ -64,12 +63,7 @@ impl Questions<'_> {
         transfer.ticket.opens_question = known.is_none();
         let guessed_bytes = self.state().usual_bytes[request.parts.count_ones() as usize].bytes;
         let ticket = transfer.ticket;
-        // A client reads no longer wait than this, and then allows for the longest line.
-        let awaited = match ticket.expected_wait < MAX_LINE_WAIT {
-            true => ticket.expected_wait,
-            false => MAX_PROMISE,
-        };
-        let lapses = Instant::now() + awaited + MAX_OVERDUE;
+        let lapses = Instant::now() + ticket.expected_wait.min(MAX_LINE_WAIT) + MAX_OVERDUE;
         tokio::select! {
             biased;
             _ = transfer.turn(guessed_bytes) => {}
