@@ -126,10 +126,17 @@ fn program(servers: &[IpAddr], odds: &Odds) -> Vec<sock_filter> {
 
 /// Chooses for a client of one family.
 fn lots(odds: &Odds, is_ipv6: bool) -> Vec<sock_filter> {
+    // A byte that shows that TCP's header follows at once, what it then is, and where the flags then are.
+    let (offset, plain, flags_offset) = match is_ipv6 {
+        true => (6, libc::IPPROTO_TCP as u32, 53),
+        false => (0, 0x45, 33),
+    };
     let mut steps = vec![
-        // The flags follow a header of 20 bytes, or of 40 in version 6. The end of a handshake that was answered with a
-        // cookie comes here too, and has had its luck.
-        load_from_ip(BPF_B, if is_ipv6 { 53 } else { 33 }),
+        // The end of a handshake that was answered with a cookie comes here too, and has had its luck. With options
+        // in front of it, anything could pass for that.
+        load_from_ip(BPF_B, offset),
+        skip_unless(plain, 3),
+        load_from_ip(BPF_B, flags_offset),
         skip_if(BPF_JSET, SYN, 1),
         step(BPF_RET, CLIENTS),
     ];
@@ -150,14 +157,18 @@ fn if_from(range: Prefix, mut steps: Vec<sock_filter>) -> Vec<sock_filter> {
         let test = [
             load_from_ip(BPF_W, offset + 4 * word as i32),
             step(BPF_ALU | BPF_AND, part(u64::MAX << (64 - length))),
-            sock_filter {
-                jf: steps.len() as u8,
-                ..step(BPF_JMP | BPF_JEQ, part(bits))
-            },
+            skip_unless(part(bits), steps.len() as u8),
         ];
         steps.splice(..0, test);
     }
     steps
+}
+
+fn skip_unless(equal_to: u32, steps: u8) -> sock_filter {
+    sock_filter {
+        jf: steps,
+        ..step(BPF_JMP | BPF_JEQ, equal_to)
+    }
 }
 
 fn draw(odds: f64) -> Vec<sock_filter> {
@@ -250,6 +261,28 @@ mod tests {
             doors.reserve_for(&[host]);
             assert_joins(&queues[1], &[], 0.0);
         }
+    }
+
+    #[test]
+    #[ignore = "long"]
+    fn an_option_in_the_ip_header_spares_no_handshake_its_lot() {
+        let (address, _queues, doors) = open(own_hosts()[0]);
+        doors.answer_by(Odds {
+            ranges: Vec::new(),
+            others: 0.0,
+        });
+        // Safe Rust can't set these options, which do nothing.
+        let script = format!(
+            "from socket import *; s = socket(); s.setsockopt(IPPROTO_IP, IP_OPTIONS, bytes([1] * 4)); s.connect(('{}', {}))",
+            address.ip(),
+            address.port()
+        );
+        let mut client = std::process::Command::new("python3");
+        assert!(client.args(["-c", &script]).status().unwrap().success());
+        let shut = doors.shut.unwrap();
+        shut.set_nonblocking(false).unwrap();
+        shut.set_read_timeout(Some(PATIENCE)).unwrap();
+        shut.accept().unwrap();
     }
 
     #[test]
