@@ -6,17 +6,22 @@
 
 **Cause.** The relay's hit went on matching the pattern.
 
-It is true that an honest tenant looks like a key that the relay has planted. But the earlier entry drew the wrong conclusion. A relay that watches the votes closely enough to plant one can usually leave at the first or second vote, and is free anyway. So the hit only ever caught the careless, and sparing the relay costs little.
+It is true that an honest tenant looks like a key that the relay has planted. But a relay that watches the votes closely enough to plant one can usually leave at the first or second vote, and is free anyway. So the hit only ever caught the careless, and it must go on catching those.
+
+**The first fix was wrong.** Each authority guessed from the list who had joined a range: whoever had no hit yet, or was hit later and as a newcomer. A model that tested it on real processes freed bad relays from all nine operators with no newcomer at all. An old cache in a range of bad exits never gets a hit, so it seemed to arrive in every list. A hit's date was worked out from the entry's age, and moved on with each idle list, so a neighbour that stopped seemed newer. For the same reason a relay that was down while it moved wasn't spared. A test then showed that any old relay in a wider range freed it too.
 
 | Option | Verdict |
 |---|---|
-| The merge drops a hit when another entry takes its address | The merge doesn't know the patterns, so a tenant elsewhere in the range wouldn't count. Reasoned only |
-| A tenant is whoever the range names, and has no hit yet | That holds for one list, and clearing a hit takes seven votes in it. Reasoned only |
-| A tenant is whoever was hit later | A hit's height moves on with each idle spell, so any neighbour that was down for a while would free the relay. Reasoned only |
-| **Whoever has no hit yet, or was hit later and as a newcomer** | Chosen |
+| Authorities guess the tenants of a range from hits and ages | Built, and taken out |
+| The same, with a fixed date in each hit | That dates the naming, not the arrival, so the wider range would still free it. Reasoned only |
+| The merge notes how near each arrival came to the hit's address | Exact for ranges, but any stranger who joins a /16 frees every bad relay that has left it. Reasoned only |
+| The merge drops the hit when its address is taken | A relay that is down is still listed there, and would be hit again. Reasoned only |
+| **The merge marks the hit's address when another relay comes to it** | Chosen |
 
-**Fix.** It is a rule of opinions, so the merge is unchanged. Once the first three want no sanction either, the merge forgets the hit, and it doesn't return when the tenant is dropped.
+**Fix.** The merge sees each arrival, so nothing is guessed. From version 8 on it marks the address, and authorities don't match a marked one. The mark goes if the relay runs there again or is sanctioned. A cache is no tenant, and nor is a relay that was itself hit there.
 
-**Tests.** `a_relay_is_spared_by_a_sanction_of_the_next_days_tenant`, which used to be expected to fail, and `a_neighbour_that_was_named_with_it_is_no_tenant`. The test of the week now has no tenant.
+**Tests.** `a_relay_is_spared_by_a_sanction_of_the_next_days_tenant`, and those that follow it in the judge's `hits.rs`. `only_version_8_notes_a_tenant_and_only_of_the_address_that_it_took` covers the format and an order back.
 
-**Cost.** A bad relay that leaves a range before the fifth vote escapes if any relay joins that range meanwhile. Operators must then name its id.
+**Cost.** A hit has a further field. A bad relay that leaves before the fifth vote escapes if another relay comes to its very address meanwhile. Operators must then name its id.
+
+**What is left.** Within the week, the relay is still sanctioned with a newcomer elsewhere in the range (`a_relay_is_spared_by_a_sanction_of_a_newcomer_next_door`, expected to fail). So it is with a cache, with a tenant that came while the relay was still listed as running there or before the hit, and under merge version 7. Nothing shows whom the last operators mean, and a pardon frees it.

@@ -99,7 +99,7 @@ impl From<Patterns> for Vec<Pattern> {
 }
 
 /// Picks out relays: by id, by key, or by an address or CIDR range.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Pattern {
     /// The same as a key, by its id, which is all that the document shows of a relay's.

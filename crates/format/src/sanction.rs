@@ -12,6 +12,12 @@ use std::{
 use crate::{Body, Entry, Fingerprint, Flags, Profile};
 
 const HIT: &str = "hit=";
+/// The last field of a hit, by [`Hit::has_tenant`]. Readers of release 0.6 skip it.
+const TENANTS: [(&str, [bool; 2]); 3] = [
+    ("4", [true, false]),
+    ("6", [false, true]),
+    ("46", [true, true]),
+];
 const KEYWORD: &str = "sanctioned ";
 
 /// All that operators can name a relay by, and that it can change.
@@ -46,14 +52,44 @@ pub struct Hit {
     pub selectors: Selectors,
     /// For how many documents it had served then.
     pub age: u32,
+    /// Whether another relay has since taken over the IPv4 address, and the IPv6 address. From merge version 8 on.
+    pub has_tenant: [bool; 2],
 }
 
 impl Hit {
     /// The most that are kept of one identity. Each takes another pattern in the operators' lists.
     pub const MAX_PER_IDENTITY: usize = 4;
 
-    /// The longest that one is in the annex, with the space before it.
+    /// The longest that one is in the annex, with the space before it. Tenants take three of the age's ten digits,
+    /// which no entry needs in its first thousand years.
     pub const MAX_BYTES: usize = 1 + HIT.len() + 22 + 1 + 15 + 1 + 39 + 1 + 10;
+
+    /// One without tenants.
+    pub fn new(selectors: Selectors, age: u32) -> Self {
+        Self {
+            selectors,
+            age,
+            has_tenant: [false; 2],
+        }
+    }
+
+    /// Says anew which of its addresses have a tenant. `decide` gets each, and whether it had one.
+    pub fn update_tenants(&mut self, decide: impl Fn(IpAddr, bool) -> bool) {
+        let (Selectors { ipv4, ipv6, .. }, [four, six]) = (self.selectors, self.has_tenant);
+        self.has_tenant = [
+            ipv4.is_some_and(|it| decide(it.into(), four)),
+            ipv6.is_some_and(|it| decide(it.into(), six)),
+        ];
+    }
+
+    /// Its family, and the addresses that have no tenant.
+    pub fn still_its_own(&self) -> Selectors {
+        Selectors {
+            ipv4: self.selectors.ipv4.filter(|_| !self.has_tenant[0]),
+            ipv6: self.selectors.ipv6.filter(|_| !self.has_tenant[1]),
+            ..self.selectors
+        }
+    }
 
     fn parse(word: &str) -> Option<Self> {
         fn optional<T: FromStr>(field: &str) -> Option<Option<T>> {
@@ -67,6 +103,9 @@ impl Hit {
                 ipv6: optional(fields.next()?)?,
             },
             age: fields.next()?.parse().ok()?,
+            has_tenant: (fields.next())
+                .and_then(|field| TENANTS.iter().find(|it| it.0 == field))
+                .map_or([false; 2], |it| it.1),
         })
     }
 }
@@ -78,7 +117,9 @@ impl fmt::Display for Hit {
         }
         let Selectors { family, ipv4, ipv6 } = self.selectors;
         let (family, ipv4, ipv6) = (optional(family), optional(ipv4), optional(ipv6));
-        write!(f, "{HIT}{family},{ipv4},{ipv6},{}", self.age)
+        write!(f, "{HIT}{family},{ipv4},{ipv6},{}", self.age)?;
+        let tenants = TENANTS.iter().find(|it| it.1 == self.has_tenant);
+        tenants.map_or(Ok(()), |(field, _)| write!(f, ",{field}"))
     }
 }
 

@@ -9,7 +9,7 @@ use lanternway_format::{Body, Flags, Network, Profile, PublicKey, admission::par
 use lanternway_merge::Settings;
 use tokio::sync::watch;
 
-use super::{History, Naming, Past, Policy, Tenants, Thresholds};
+use super::{History, Naming, Past, Policy, Thresholds};
 use crate::prober::{Findings, Unlisted};
 
 /// All that an authority knows of relays.
@@ -65,16 +65,9 @@ impl Knowledge {
 
     /// Why the operator's list for a sanction names the relay with this profile, if it does.
     pub fn naming(&self, sanction: Flags, profile: &Profile) -> Option<Naming> {
-        let (rules, past) = (self.rules(), self.past(profile));
-        let (list, policy) = (self.list.borrow().clone(), self.policy.borrow().clone());
-        let entry = (list.as_deref()).and_then(|it| it.entry(&profile.identity));
-        let tenants = Tenants::of(list.as_deref(), &policy, &rules);
-        (past.beside(entry, &tenants)).naming(&policy, sanction, profile)
-    }
-
-    pub(crate) fn past(&self, profile: &Profile) -> Past {
         let rules = self.rules();
-        Past::of(self.list.borrow().as_deref(), profile, &rules)
+        let past = Past::of(self.list.borrow().as_deref(), profile, &rules);
+        past.naming(&self.policy.borrow(), sanction, profile)
     }
 
     /// The relays' uptimes and own figures.

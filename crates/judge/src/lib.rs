@@ -11,7 +11,6 @@ mod policy;
 pub mod prober;
 mod rules;
 mod standing;
-mod tenants;
 #[cfg(test)]
 mod tests;
 mod weights;
@@ -39,7 +38,6 @@ use past::Past;
 pub use policy::Policy;
 pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Merits, Thresholds};
 use standing::Standings;
-use tenants::Tenants;
 pub use weights::earned;
 
 use crate::prober::{MIN_SUSPICIOUS_FAILURES, Question, sweep_time};
@@ -208,7 +206,6 @@ impl lanternway_protocol::Judge for Judge {
         history.record(period, seen);
         // A relay that disowns an onion key is up, but clients can't use it with that key.
         let findings = &self.knowledge.findings;
-        let tenants = Tenants::of(list.as_deref(), &policy, &rules);
         let case = |(index, subject): (usize, &'_ Subject<'_>)| Case {
             subject: &subjects[index],
             running: running[index].map(|up| up && !findings.has_disowned(subject.profile)),
@@ -216,12 +213,10 @@ impl lanternway_protocol::Judge for Judge {
             own_figure: history.own_figure_of(subject.profile, subject.listed),
             measurement: (self.standings).measurement(&subject.profile.identity, &policy, now.wall),
             was_measured: (subject.listed.filter(|_| shows_measured)).map(Entry::is_measured),
-            past: (subject.listed)
-                .map_or_else(
-                    || Past::of(list.as_deref(), subject.profile, &rules),
-                    |entry| Past::of_entry(entry, &rules),
-                )
-                .beside(subject.listed, &tenants),
+            past: (subject.listed).map_or_else(
+                || Past::of(list.as_deref(), subject.profile, &rules),
+                |entry| Past::of_entry(entry, &rules),
+            ),
             is_exit: is_exit(&subject.profile.policy),
             age: rules.age(
                 subject
@@ -301,10 +296,8 @@ impl lanternway_protocol::Judge for Judge {
     }
 
     fn rejects(&mut self, profile: &Profile) -> bool {
-        // Tenants matter only to those that have no sanction, and finding them takes a walk through the list.
-        let past = self.knowledge.past(profile);
         matches!(
-            past.naming(&self.knowledge.policy.borrow(), Flags::VALID, profile),
+            self.knowledge.naming(Flags::VALID, profile),
             Some(Naming::Now | Naming::Earlier(_))
         )
     }

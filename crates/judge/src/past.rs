@@ -3,7 +3,7 @@
 use lanternway_format::{Body, Entry, Flags, Hit, Profile, Selectors, admission::params::Rules};
 use lanternway_merge::sanctions;
 
-use crate::{Pattern, Patterns, Policy, tenants::Tenants};
+use crate::{Pattern, Patterns, Policy};
 
 /// For how many documents a hit on an address waits for a sanction. Operators take days to agree, and one who names
 /// the address much later means its next tenant, even if that was never listed.
@@ -16,11 +16,9 @@ pub struct Past {
     /// The sanctions that it is under, or was when it was dropped.
     pub imposed: Flags,
     /// What it had at each recorded hit.
-    hits: Vec<Selectors>,
+    hits: Vec<Hit>,
     /// Those of them that have waited too long for a sanction.
-    lapsed: Vec<Selectors>,
-    /// The ranges of those that have got a new tenant before any sanction.
-    let_again: Vec<(Selectors, Pattern)>,
+    lapsed: Vec<Hit>,
     /// What it is listed with.
     listed: Option<Selectors>,
 }
@@ -45,7 +43,7 @@ impl Past {
         let record = list.and_then(|list| list.sanctioned(profile.identity.id()));
         record.map_or_else(Self::default, |record| Self {
             imposed: sanctions(record.flags),
-            hits: record.hits.iter().map(|hit| hit.selectors).collect(),
+            hits: record.hits,
             ..Self::default()
         })
     }
@@ -59,23 +57,10 @@ impl Past {
             |hit: &Hit| imposed.is_empty() && age > u64::from(hit.age) + DOCUMENTS_TO_AGREE;
         Self {
             imposed,
-            lapsed: entry
-                .hits()
-                .filter(has_lapsed)
-                .map(|hit| hit.selectors)
-                .collect(),
-            let_again: Vec::new(),
-            hits: entry.hits().map(|hit| hit.selectors).collect(),
+            lapsed: entry.hits().filter(has_lapsed).collect(),
+            hits: entry.hits().collect(),
             listed: Some(Selectors::of(&entry.profile)),
         }
-    }
-
-    /// The same, but a pattern that names a later tenant of its range is taken to mean that one.
-    pub fn beside(mut self, entry: Option<&Entry>, tenants: &Tenants<'_>) -> Self {
-        if let Some(entry) = entry.filter(|_| self.has_hits() && self.imposed.is_empty()) {
-            self.let_again = tenants.after(entry);
-        }
-        self
     }
 
     /// Whether any pattern has hit it. The merge forgets that once nobody but liars can want a sanction for it.
@@ -94,14 +79,18 @@ impl Past {
         }
         // A bad exit that its family keeps marked escapes nothing, and the address that it has left may be
         // rejected for a new tenant.
-        let is_a_tenants = |hit: &Selectors, pattern: &Pattern| {
+        let is_a_tenants = |hit: &Hit, pattern: &Pattern| {
             let stays_marked = (sanction, self.imposed) == (Flags::VALID, Flags::BAD_EXIT)
-                && hit.family.is_some_and(|it| policy.bad_exits.have_id(it));
+                && hit
+                    .selectors
+                    .family
+                    .is_some_and(|it| policy.bad_exits.have_id(it));
             matches!(pattern, Pattern::Range(_)) && (stays_marked || self.lapsed.contains(hit))
-                || self.let_again.contains(&(*hit, *pattern))
         };
-        let by_hit = (self.hits.iter())
-            .find_map(|hit| list.matching(*hit).find(|it| !is_a_tenants(hit, it)));
+        let by_hit = (self.hits.iter()).find_map(|hit| {
+            list.matching(hit.still_its_own())
+                .find(|it| !is_a_tenants(hit, it))
+        });
         let as_listed = self.listed.and_then(|it| list.matching(it).next());
         let pattern = by_hit.or(as_listed)?;
         // A relay that was sanctioned as it arrived has no hit on record until the next document.
@@ -118,7 +107,11 @@ impl Past {
     /// One of `bad_exits` counts only if it `can_be_bad`, since a hit lets even a cache be marked.
     pub fn is_hit(&self, policy: &Policy, can_be_bad: bool) -> bool {
         let has_new = |list: &Patterns| {
-            let recorded = || self.hits.iter().flat_map(|hit| list.matching(*hit));
+            let recorded = || {
+                self.hits
+                    .iter()
+                    .flat_map(|hit| list.matching(hit.selectors))
+            };
             let mut naming = self.listed.into_iter().flat_map(|it| list.matching(it));
             naming.any(|pattern| recorded().all(|known| known != pattern))
         };

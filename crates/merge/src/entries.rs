@@ -35,6 +35,7 @@ pub(crate) fn merge<'a>(
     let revisions = Revisions::of(version, uploads.iter().copied());
     let mut uploads = winners(old, uploads);
     body.retired = retired::merge(version, old, body, &mut uploads);
+    let arrivals = hits::Arrivals::of(version, old, uploads.values().map(|it| it.profile()));
     let mut merger = Merger {
         version,
         rules: &rules,
@@ -106,7 +107,9 @@ pub(crate) fn merge<'a>(
             || version >= Version::V7 && !hits::is_cleared(network, &merger.opinions)
         {
             let of_listed = |(index, before)| merger.hits(index, before, &mut size);
-            entry.add_hits(&parent.map_or(last_hits, of_listed));
+            let mut hits = parent.map_or(last_hits, of_listed);
+            arrivals.note_in(&mut hits, &entry);
+            entry.add_hits(&hits);
         }
         // Only `Stable` relays are responsible for keys, by their addresses. Liars learn the random value at the cut,
         // and could still list a relay at an address that suits it, or bring one into use that waited there.

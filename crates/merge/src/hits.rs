@@ -1,13 +1,14 @@
 //! Records what a relay was named by, so that operators' lists go on naming it when it changes that.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::HashSet, net::IpAddr};
 
 use lanternway_format::{
-    Body, Entry, Flags, Hit, Network, Sanctioned, Selectors, admission::params::Rules,
+    Body, Entry, Flags, Hit, Network, Profile, Role, Sanctioned, Selectors, Standing,
+    admission::params::Rules,
 };
 
 use crate::{
-    Ballot, Opinion,
+    Ballot, Opinion, Version,
     opinion::{self, SANCTIONS},
 };
 
@@ -21,9 +22,12 @@ pub(crate) fn voted(
     entry: &Entry,
 ) -> Option<Hit> {
     let opinions = ballots.iter().filter_map(|it| it.vote.listed.get(index));
-    (opinions.filter(|opinion| opinion.is_hit).count() > liars).then(|| Hit {
-        selectors: Selectors::of(&entry.profile),
-        age: u32::try_from(rules.height().since(rules.aging_since(entry))).unwrap_or(u32::MAX),
+    (opinions.filter(|opinion| opinion.is_hit).count() > liars).then(|| {
+        let age = rules.height().since(rules.aging_since(entry));
+        Hit::new(
+            Selectors::of(&entry.profile),
+            age.try_into().unwrap_or(u32::MAX),
+        )
     })
 }
 
@@ -43,6 +47,53 @@ pub(crate) fn add(hits: &mut Vec<Hit>, hit: Hit) {
     if hits.iter().all(|known| known.selectors != hit.selectors) {
         hits.truncate(Hit::MAX_PER_IDENTITY - 1);
         hits.push(hit);
+    }
+}
+
+/// The addresses that relays come to with this document.
+///
+/// An operator who names an address that has changed hands may mean either relay, and the one that has left is spared.
+/// Only the address itself counts, or whoever joined a range would free every bad relay that had left it.
+pub(crate) struct Arrivals(Option<HashSet<IpAddr>>);
+
+impl Arrivals {
+    pub fn of<'a>(
+        version: Version,
+        old: &Body,
+        uploads: impl Iterator<Item = &'a Profile>,
+    ) -> Self {
+        let new_addresses = |profile: &Profile| {
+            let before = old.entry(&profile.identity);
+            // One that returns to where it was hit is a neighbour.
+            let had = move |address: &IpAddr| {
+                before.is_some_and(|entry| {
+                    let hits = entry.hits().map(|hit| hit.selectors);
+                    (hits.chain([Selectors::of(&entry.profile)]))
+                        .any(|it| it.addresses().any(|it| it == *address))
+                })
+            };
+            Selectors::of(profile)
+                .addresses()
+                .filter(move |it| !had(it))
+        };
+        // No list of bad exits can mean a cache.
+        let relays = uploads.filter(|it| (it.role, it.standing) == (Role::Relay, Standing::Active));
+        Self((version >= Version::V8).then(|| relays.flat_map(new_addresses).collect()))
+    }
+
+    /// Notes the tenants in the hits of this merged entry. An address has none while the entry itself runs there, and
+    /// no tenant lifts a sanction.
+    pub fn note_in(&self, hits: &mut [Hit], entry: &Entry) {
+        let arrivals = (self.0.as_ref()).filter(|_| opinion::sanctions(entry.flags).is_empty());
+        let runs_at = |address| {
+            entry.flags.contains(Flags::RUNNING)
+                && entry.profile.addresses().any(|it| it.ip() == address)
+        };
+        for hit in hits {
+            hit.update_tenants(|address, had_one| {
+                arrivals.is_some_and(|it| had_one || it.contains(&address)) && !runs_at(address)
+            });
+        }
     }
 }
 

@@ -19,7 +19,7 @@ fn rejected(relay: u32) -> Entry {
 
 fn hit(relay: u32, age: u32) -> Hit {
     let selectors = Selectors::of(&testing::entry(relay).profile);
-    Hit { selectors, age }
+    Hit::new(selectors, age)
 }
 
 impl World {
@@ -107,11 +107,41 @@ fn the_longest_hit_has_the_bytes_that_are_counted_for_it() {
     entry.profile.family = Some(entry.profile.identity);
     entry.profile.ipv4 = "127.255.255.255:1".parse().ok();
     entry.profile.ipv6 = "[fdff:ffff:ffff:ffff:ffff:ffff:ffff:ffff]:1".parse().ok();
-    let longest = Hit {
-        selectors: Selectors::of(&entry.profile),
-        age: u32::MAX,
-    };
+    let longest = Hit::new(Selectors::of(&entry.profile), u32::MAX);
     entry.add_hits(&[longest]);
     assert_eq!(entry.annex_extension.as_str().len(), Hit::MAX_BYTES);
     assert_eq!(Vec::from_iter(entry.hits()), [longest]);
+}
+
+#[test]
+fn only_version_8_notes_a_tenant_and_only_of_the_address_that_it_took() {
+    let mut former = testing::entry(7).profile;
+    former.ipv6 = "[fd00::1]:1".parse().ok();
+    let hit = Hit::new(Selectors::of(&former), 5);
+    for (taken, field) in [
+        ([true, false], "4"),
+        ([false, true], "6"),
+        ([true, true], "46"),
+    ] {
+        let mut entry = testing::entry(0);
+        entry.add_hits(&[hit]);
+        let mut world = World::new([entry.clone()]);
+        let tenant = world.upload(1, |it| {
+            it.ipv4 = former.ipv4.filter(|_| taken[0]);
+            it.ipv6 = former.ipv6.filter(|_| taken[1]);
+        });
+        let votes = vec![world.vote(vec![Opinion::default()]); 9];
+        // The last step is an order back.
+        for (version, uploads, expected) in [
+            (Version::V7, &[&tenant][..], format!(" {hit}")),
+            (Version::V8, &[&tenant], format!(" {hit},{field}")),
+            (Version::V7, &[], format!(" {hit}")),
+        ] {
+            world.only = Some(version);
+            let merged = world.merge(&votes, uploads);
+            let merged = merged.entry(&entry.profile.identity).unwrap();
+            assert_eq!(merged.annex_extension.as_str(), expected);
+            world.edit(|body| body.entries[0] = merged.clone());
+        }
+    }
 }

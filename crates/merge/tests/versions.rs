@@ -291,7 +291,7 @@ fn no_order_back_that_is_offered_loses_anything_of_a_relay() {
         relay.flags |= Flags::BAD_EXIT | Flags::STABLE;
         relay.set_measured(true);
         let selectors = Selectors::of(&relay.profile);
-        relay.add_hits(&[Hit { selectors, age: 1 }]);
+        relay.add_hits(&[Hit::new(selectors, 1)]);
         body.entries.push(relay.clone());
         body.retired.insert(testing::entry(2).id(), 5);
         let retired = body.retired.clone();

@@ -290,13 +290,16 @@ impl<'a> Trace<'a> {
     fn hits(&self) -> String {
         let record = self.merged.document.body().sanctioned(self.id.id());
         let unlisted = record.into_iter().flat_map(|record| record.hits);
-        let describe = |Hit { selectors, .. }| {
+        let describe = |hit: Hit| {
+            let selectors = hit.still_its_own();
             let addresses = selectors.addresses().map(|ip| format!("the address {ip}"));
             let family = selectors.family.map(|id| format!("the family {id}"));
             Vec::from_iter(addresses.chain(family)).join(" and ")
         };
         let hits = self.after.into_iter().flat_map(Entry::hits).chain(unlisted);
-        match Vec::from_iter(hits.map(describe)).join(", and again with ") {
+        match Vec::from_iter(hits.map(describe).filter(|it| !it.is_empty()))
+            .join(", and again with ")
+        {
             had if had.is_empty() => had,
             had => format!(
                 "; operators named it when it had {had}, and lists that name any of that go on naming it, whatever it changes, unless it is `pardoned`"

@@ -74,10 +74,7 @@ fn a_sanctioned_relay_is_told_what_it_was_named_by_also_as_it_is_dropped() {
                 idle_since: Some(Height(PARENT + 1 - idle_for)),
                 ..testing::entry(1)
             };
-            entry.add_hits(&[Hit {
-                selectors: Selectors::of(&earlier),
-                age: 0,
-            }]);
+            entry.add_hits(&[Hit::new(Selectors::of(&earlier), 0)]);
             body.entries.push(entry);
             body.merge_version = 5;
         });

@@ -43,10 +43,7 @@ fn the_cause_of_a_sanction_is_the_pattern_that_hit_the_relay() {
     entry.flags -= Flags::VALID;
     let mut earlier = entry.profile.clone();
     earlier.ipv4 = "127.222.0.1:1".parse().ok();
-    entry.add_hits(&[Hit {
-        selectors: Selectors::of(&earlier),
-        age: 0,
-    }]);
+    entry.add_hits(&[Hit::new(Selectors::of(&earlier), 0)]);
     (scene.state.list)
         .send_modify(|list| Arc::make_mut(list.as_mut().unwrap()).entries = vec![entry.clone()]);
     let range = "127.222.0.0/16".parse().unwrap();
