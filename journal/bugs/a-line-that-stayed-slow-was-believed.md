@@ -20,3 +20,5 @@ No rule does without such an end. If the fastest relays slow down to one rate, t
 **Tests.** `a_line_that_stays_slow_for_weeks_costs_no_weight`, and `after_four_weeks_a_slow_line_is_believed`, which pins the limit.
 
 **Cost.** If all fast relays really lose half at once, their weights follow four weeks late, unless operators act on the warnings. A scanner that was stopped for over three days has no figures, and believes its line.
+
+**A gap in the fix.** A model that tested it found that one failed trial replaced a relay's held results, after which nothing fell short of its figure, and it got the line's rate. A failure now joins them, as it does in the first three days (`one_failed_trial_costs_no_relay_the_figure_that_is_held_for_it`). They then count as recent again, until later results push them out.

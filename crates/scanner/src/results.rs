@@ -25,7 +25,9 @@ pub struct Results {
 
 impl Results {
     pub fn add(&mut self, relay: PublicKey, rate: u32, time: Timestamp) {
-        let earlier = self.relays.remove(&relay).filter(|it| it.is_recent(time));
+        // Held results give way to a new rate, but a failure shows nothing of the line.
+        let stay = |it: &Record| it.is_recent(time) || rate == 0 && it.counts(time);
+        let earlier = self.relays.remove(&relay).filter(stay);
         let mut rates = earlier.map_or(Vec::new(), |it| it.rates);
         rates.insert(0, rate);
         rates.truncate(KEPT_RESULTS);

@@ -395,3 +395,20 @@ async fn after_four_weeks_a_slow_line_is_believed() {
     let scene = after_a_slow_line(29, 5).await;
     assert_eq!([1, 2, 3, 4].map(|it| scene.weight(it)), [Some(300); 4]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_failed_trial_costs_no_relay_the_figure_that_is_held_for_it() {
+    let scene = after_a_slow_line(4, 5).await;
+    let has_failed = Cell::new(false);
+    let rate = |it| match it {
+        1 => {
+            let text = std::fs::read_to_string(scene.path()).unwrap();
+            has_failed.set(has_failed.get() || text.contains("results=0"));
+            has_failed.get().then_some(300)
+        }
+        5 => Some(100),
+        _ => Some(300),
+    };
+    scene.scan(FIVE_TURNS, rate).await;
+    assert_eq!((has_failed.get(), scene.weight(1)), (true, Some(5000)));
+}
