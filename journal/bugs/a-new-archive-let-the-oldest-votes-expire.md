@@ -19,5 +19,7 @@ These are simulated, with nine sources behind one link, and a start 168 lists be
 
 **Cost.** Recent votes wait behind the week's, for up to 69 periods at a load of 0.4, and 158 at 0.9. A test had demanded 60 at that load, and was replaced. No schedule can meet that without loss: within 60 periods it would have to fetch the 60 oldest and the 48 latest, which takes 97.
 
+**The fix caused a worse loss.** A model that tested it on real processes saw a signed list that had been passed over expire behind the week's votes, which were all overdue and so came first. Each source is now asked for such a list before any votes, until it denies having one (`each_source_is_asked_for_a_passed_over_list_before_any_votes_until_it_denies_having_one`). To put it first for good would repeat hundreds of questions ahead of the votes after each outage.
+
 **What is left.** A liar that is asked first for votes in their last few periods holds them until they expire, while the other sources are busy with the next. That costs one list's votes for each liar (`a_liar_costs_a_new_archive_on_a_slow_link_not_even_the_oldest_votes`).
 Only asking three sources for each would be sure against two liars who send worthless bytes at full speed. At a load above a third the archive would then never get ahead of the expiry, so that was not built.

@@ -104,8 +104,15 @@ impl Progress {
             miss.is_none_or(|miss| miss.at + self.pause(*gap, source, miss.denials) <= now)
         };
         let mut due = Vec::from_iter(self.gaps.iter().copied().filter(is_due));
-        // Expired ones take turns, so that one at which the source always fails hides no other.
         let expiring = due.partition_point(|gap| gap.lists_left.is_some());
+        // A list is worth more than any votes, which may fill the link until it has expired. Nearly all skipped
+        // periods have none, so once the source has denied it, it waits for its time.
+        due[..expiring].sort_by_key(|gap| match gap.want {
+            Want::ParentOf(_) => false,
+            Want::Skipped(_) => (self.miss(gap.want, source)).is_some_and(|it| it.denials > 0),
+            Want::VotesOf(_) => true,
+        });
+        // Expired ones take turns, so that one at which the source always fails hides no other.
         // Lists come before votes, since tables wait for the end of their search.
         due[expiring..].sort_by_cached_key(|gap| {
             let missed = self.miss(gap.want, source).map(|it| it.at);

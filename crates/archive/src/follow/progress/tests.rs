@@ -200,3 +200,23 @@ fn a_source_that_is_down_keeps_no_search_open_until_it_answers_again() {
     });
     assert_eq!(Vec::from_iter(overdue), [58, 57, 0, 55]);
 }
+
+#[test]
+fn each_source_is_asked_for_a_passed_over_list_before_any_votes_until_it_denies_having_one() {
+    let (net, folder) = (network(), tempfile::tempdir().unwrap());
+    let store = Store::open(folder.path(), net.network.clone()).unwrap();
+    let mut parent = None;
+    for period in (1..=160).filter(|it| *it != 30) {
+        let list = net.sign(net.body(Period(period), parent.as_ref(), Vec::new()));
+        store.add(parent.insert(list)).unwrap();
+    }
+    let mut progress = Progress::new(net.trust(), Vec::new(), TICK);
+    progress.follow(store.catalog());
+    let (source, now) = (progress.sources().pop_first().unwrap(), Instant::now());
+    let is_first = [false, true, true].map(|is_denial| {
+        let first = progress.due(&source, now + 10 * PERIOD)[0].want;
+        miss_all(&mut progress, &source, is_denial, now);
+        first == Want::Skipped(Period(30))
+    });
+    assert_eq!(is_first, [true, true, false]);
+}
