@@ -8,6 +8,8 @@ Found by a model that tested the handling of bad files. Release 0.6 refused to s
 
 **Fix.** An authority copies each file's last good ids into its data folder, and a start goes by that copy until the file can be read.
 
+**A gap in the fix.** A model that tested it started the authorities with another spelling of `--config`. The copy was named after the file's whole path, and so wasn't found. It is now named after the setting's own words (`the_copy_is_found_wherever_the_configuration_has_moved`).
+
 **What remains.** One that has lost both the file and its data folder can only abstain, and raises an alert.
 
 **Test.** `a_start_goes_by_the_last_good_ids_of_a_file_that_is_gone_or_mistyped`.

@@ -18,7 +18,7 @@ pub fn check(config_file: &Path) -> Result<(Config, Vec<String>), FileError> {
     let (config, network) = read(config_file)?;
     // A start would go on without its sanctions, which nobody intends.
     (config.reject_files.iter().chain(&config.bad_exits_files))
-        .try_for_each(|it| id_files::check(it))?;
+        .try_for_each(|it| id_files::check(&id_files::locate(config_file, it)))?;
     let keyring = Keyring::new(&config.keys);
     let identity = own_signer(&keyring, &config)?.identity;
     config.check_leases()?;

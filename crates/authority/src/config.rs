@@ -58,7 +58,7 @@ pub struct Config {
     /// Relays that get `BadExit`.
     #[serde(default, skip_serializing_if = "Patterns::is_unset")]
     pub bad_exits: Patterns,
-    /// Files of ids, which a running authority adds to `reject`.
+    /// Files of ids, which a running authority adds to `reject`. Unlike other paths they stay as they were written.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reject_files: Vec<PathBuf>,
     /// The same for `bad_exits`.
@@ -141,11 +141,11 @@ impl Config {
         ];
         config::resolve_paths(path, paths)?;
         for (key, files) in [
-            ("reject_files", &mut config.reject_files),
-            ("bad_exits_files", &mut config.bad_exits_files),
+            ("reject_files", &config.reject_files),
+            ("bad_exits_files", &config.bad_exits_files),
         ] {
-            for file in files {
-                config::resolve_paths(path, [(key, Some(file))])?;
+            for mut file in files.clone() {
+                config::resolve_paths(path, [(key, Some(&mut file))])?;
             }
         }
         config.respell_releases();

@@ -19,9 +19,14 @@ use super::errand::{Errand, Reader};
 /// Room for the ids of a whole large list, each with a comment.
 const MAX_BYTES: u64 = 8 << 20;
 
-/// The files of one setting, and the folder for their copies.
+/// The files of one setting.
 #[derive(Default)]
-pub struct IdFiles(BTreeMap<PathBuf, IdFile>, Option<PathBuf>);
+pub struct IdFiles {
+    /// By the setting's own words, which also name the copies. The rest of a path may differ at the next start.
+    files: BTreeMap<PathBuf, IdFile>,
+    config_file: PathBuf,
+    copies: Option<PathBuf>,
+}
 
 #[derive(Default)]
 struct IdFile {
@@ -41,24 +46,33 @@ struct Content {
 }
 
 impl IdFiles {
-    pub fn copied_in(data_dir: &Path) -> Self {
-        Self(BTreeMap::new(), Some(data_dir.into()))
+    pub fn new(config_file: &Path, data_dir: &Path) -> Self {
+        Self {
+            files: BTreeMap::new(),
+            config_file: config_file.into(),
+            copies: Some(data_dir.into()),
+        }
     }
 
     /// Reads those that have changed, and returns whether the ids may have.
     pub fn poll(&mut self, paths: &[PathBuf]) -> bool {
-        let dropped = self.0.extract_if(.., |it, _| !paths.contains(it)).count();
+        let dropped = self
+            .files
+            .extract_if(.., |it, _| !paths.contains(it))
+            .count();
         let poll = |path: &&PathBuf| {
-            let file = self.0.entry(path.into()).or_default();
+            let file = self.files.entry(path.into()).or_default();
             let name = format!("ids-{}", Digest::of(path.as_os_str().as_encoded_bytes()));
-            file.poll(path) | (self.1.as_ref()).is_some_and(|it| file.poll_copy(it.join(name)))
+            file.poll(&locate(&self.config_file, path))
+                | (self.copies.as_ref()).is_some_and(|it| file.poll_copy(it.join(name)))
         };
         paths.iter().filter(poll).count() + dropped > 0
     }
 
     /// The first fault that one of them has now.
     pub fn check(&self) -> Result<(), FileError> {
-        self.0.iter().try_for_each(|(path, file)| {
+        self.files.iter().try_for_each(|(path, file)| {
+            let path = &locate(&self.config_file, path);
             file.reader.check(path)?;
             (file.fault.as_ref()).map_or(Ok(()), |cause| Err(FileError::new(path, cause)))
         })
@@ -66,13 +80,17 @@ impl IdFiles {
 
     /// Whether one of them may name relays that the authority has never seen there.
     pub fn is_partly_unread(&self) -> bool {
-        self.0.values().any(|file| !file.has_been_good)
+        self.files.values().any(|file| !file.has_been_good)
     }
 
     pub fn add_to(&self, patterns: &mut Patterns) {
-        if !self.0.is_empty() {
+        if !self.files.is_empty() {
             let mut all = Vec::from(std::mem::take(patterns));
-            all.extend(self.0.values().flat_map(|file| file.ids.iter().cloned()));
+            all.extend(
+                self.files
+                    .values()
+                    .flat_map(|file| file.ids.iter().cloned()),
+            );
             *patterns = all.into();
         }
     }
@@ -116,6 +134,11 @@ impl IdFile {
         }
         false
     }
+}
+
+/// Where the file is that a configuration names so.
+pub fn locate(config_file: &Path, named: &Path) -> PathBuf {
+    config_file.with_file_name(named)
 }
 
 /// Fails unless all of the file is good.
@@ -165,7 +188,8 @@ mod tests {
     fn a_start_goes_by_the_last_good_ids_of_a_file_that_is_gone_or_mistyped() {
         let folder = tempfile::tempdir().unwrap();
         let paths = [folder.path().join("shared")];
-        let after_a_start = || named(&mut IdFiles::copied_in(folder.path()), &paths);
+        let config_file = folder.path().join("authority.toml");
+        let after_a_start = || named(&mut IdFiles::new(&config_file, folder.path()), &paths);
         fs::write(&paths[0], format!("{}\n", id(1))).unwrap();
         assert_eq!(after_a_start(), [1]);
         fs::remove_file(&paths[0]).unwrap();
@@ -176,6 +200,16 @@ mod tests {
         assert_eq!(after_a_start(), [3]);
         fs::remove_file(&paths[0]).unwrap();
         assert_eq!(after_a_start(), [3]);
+    }
+
+    #[test]
+    fn the_copy_is_found_wherever_the_configuration_has_moved() {
+        let [first, second, data] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        fs::write(first.path().join("shared"), format!("{}\n", id(1))).unwrap();
+        for folder in [first, second] {
+            let mut files = IdFiles::new(&folder.path().join("authority.toml"), data.path());
+            assert_eq!(named(&mut files, &["shared".into()]), [1]);
+        }
     }
 
     #[test]
@@ -210,7 +244,7 @@ mod tests {
         assert!(restarted.is_partly_unread() && !files.is_partly_unread());
         fs::remove_file(&paths[0]).unwrap();
         expect(&mut files, 3, "No such file");
-        let hang = files.0.get_mut(&paths[0]).unwrap().reader.stall();
+        let hang = files.files.get_mut(&paths[0]).unwrap().reader.stall();
         expect(&mut files, 4, "has not ended");
         drop(hang);
         write(0, format!("{}\n", id(5)));
