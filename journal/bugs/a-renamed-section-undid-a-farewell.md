@@ -17,4 +17,6 @@
 
 **Test.** `a_farewell_lasts_until_the_file_has_been_without_its_relay`, on real processes.
 
+**A gap in the fix.** A model that tested it mended a rename in a second edit, since the new name was refused or `dir` was forgotten. The section in between never had the relay's key, so the start was dropped. A new section now keeps the starts of the relays that lost their sections in the same edit, and hands them to its own successor. The same test covers both slips.
+
 **What is left.** To remove the old section in one edit, and add the new one seconds later, is a start, as the manual says.

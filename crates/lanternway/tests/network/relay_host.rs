@@ -318,6 +318,12 @@ fn a_farewell_lasts_until_the_file_has_been_without_its_relay() {
     host.rewrite(&format!("{other}[relay.b]\ndir = 'host/a'\n[relay.a]"));
     host.await_page("/health/a", 503, "");
     stays_out("a", &format!("{other}[relay.a]"));
+    // A rename goes wrong, and is mended by another. First the name is no nickname, and then `dir` is forgotten.
+    for (name, status) in [("e-e", 503), ("f", 200)] {
+        host.rewrite(&format!("{other}[relay.{name}]"));
+        host.await_page(&format!("/health/{name}"), status, "");
+        stays_out("a", &format!("{other}[relay.a]"));
+    }
     let left = host.await_entry("a", |_| true).profile;
     assert_eq!(farewell["revision"], left.revision);
 

@@ -18,6 +18,8 @@ pub(super) struct Earlier {
     by_name: BTreeMap<Word, Start>,
     by_folder: BTreeMap<PathBuf, Start>,
     relays: Arc<Commands>,
+    /// Those of the sections that the edit ends, and those that these may have been meant for.
+    displaced: Arc<Commands>,
 }
 
 /// One section, for as long as it keeps its folder and its key file. Clones share it.
@@ -36,15 +38,22 @@ struct State {
     /// Each relay that the section has had, so that to mend a mistyped folder is no start.
     had: Commands,
     last: Option<Fingerprint>,
+    /// The relays that lost their sections when it came. It may be a rename that went wrong, and to mend that is no start.
+    meant: Arc<Commands>,
 }
 
 impl Earlier {
-    pub fn of(by_name: BTreeMap<Word, Start>) -> Self {
+    pub fn of(by_name: BTreeMap<Word, Start>, goes_on: impl Fn(&Word) -> bool) -> Self {
         let relay = |start: &Start| {
             let state = start.state();
             state.last.map(|id| (id, state.had[&id].clone()))
         };
+        let ended = || by_name.iter().filter(|it| !goes_on(it.0)).map(|it| it.1);
+        let mut meant = Vec::from_iter(ended().map(|it| it.state().meant.clone()));
+        meant.dedup_by(|one, other| Arc::ptr_eq(one, other));
+        let meant = meant.iter().flat_map(|it| Commands::clone(it));
         Self {
+            displaced: Arc::new(meant.chain(ended().filter_map(relay)).collect()),
             relays: Arc::new(by_name.values().filter_map(relay).collect()),
             by_folder: BTreeMap::from_iter(by_name.values().map(|it| (it.dir.clone(), it.clone()))),
             by_name,
@@ -57,6 +66,7 @@ impl Earlier {
         let mut state = before.map(|it| it.state().clone()).unwrap_or_default();
         state.unused.get_or_insert_default();
         state.handed.push(self.relays.clone());
+        state.meant = self.displaced.clone();
         Start {
             dir: dir.into(),
             state: Arc::new(Mutex::new(state)),
@@ -70,6 +80,7 @@ impl Start {
         let mut state = self.state();
         let (handed, unused) = (std::mem::take(&mut state.handed), state.unused.take());
         let known = (handed.iter().rev().find_map(|it| it.get(&id))).or(state.had.get(&id));
+        let known = known.or(state.meant.get(&id));
         let command = known.cloned().or(unused).unwrap_or_default();
         state.had.insert(id, command.clone());
         state.last = Some(id);
