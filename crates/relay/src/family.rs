@@ -68,12 +68,28 @@ pub(crate) struct Sources<'a> {
 impl Sources<'_> {
     /// The family that they give a relay which has been in the `last` one.
     pub fn read(&self, last: Option<Consent>) -> Result<Option<Consent>, RelayError> {
-        let given = self.given(last)?;
+        let given = self.given(last).inspect_err(|_| self.note_miss(last))?;
         // Also with a certificate, since the key may have gone offline before any trace was left, or with its trace.
         if let Some((path, Consent(family, _))) = self.key.zip(given).filter(|_| self.may_write) {
             leave_trace(path, family);
         }
         Ok(given)
+    }
+
+    /// A relay that has a family leaves a trace even if it must stop. The name may as well be mistyped, or be meant
+    /// for its next family, so this trace holds up only other relays.
+    fn note_miss(&self, last: Option<Consent>) {
+        if let Some(trace) = self
+            .key
+            .map(trace_of)
+            .filter(|it| self.may_write && last.is_some() && !is_there(it))
+        {
+            let _ = config::write_atomically(&trace, self.note_of_miss().as_bytes());
+        }
+    }
+
+    fn note_of_miss(&self) -> String {
+        format!("missed by relay {}\n", self.identity.id())
     }
 
     fn given(&self, last: Option<Consent>) -> Result<Option<Consent>, RelayError> {
@@ -110,13 +126,15 @@ impl Sources<'_> {
                 let key = path.into();
                 return Err(RelayError::FamilyElsewhere { key, member });
             }
-            check_not_gone(path)?;
+            if !trace_says(path, &self.note_of_miss()) {
+                check_not_gone(path)?;
+            }
             if !self.may_write {
                 return Ok(SecretKey::generate());
             }
             warn!("{} is missing, so a new family is made", path.display());
         }
-        read_or_create_family_key(path)
+        read_or_create(path)
     }
 }
 
@@ -128,6 +146,10 @@ pub fn read_family_key(path: &Path) -> Result<SecretKey, RelayError> {
 /// The same, but makes the key if there has never been one of that name.
 pub fn read_or_create_family_key(path: &Path) -> Result<SecretKey, RelayError> {
     check_not_gone(path)?;
+    read_or_create(path)
+}
+
+fn read_or_create(path: &Path) -> Result<SecretKey, RelayError> {
     Ok(config::read_or_create_key(path).inspect(|key| leave_trace(path, key.public()))?)
 }
 
@@ -147,8 +169,12 @@ fn trace_of(key: &Path) -> PathBuf {
 
 /// Where that can't be written, no new key can be made either.
 fn leave_trace(path: &Path, family: PublicKey) {
-    let (trace, line) = (trace_of(path), format!("{}\n", family.id()));
-    if config::read_text(&trace, 1024).ok().as_ref() != Some(&line) {
-        let _ = config::write_atomically(&trace, line.as_bytes());
+    let line = format!("{}\n", family.id());
+    if !trace_says(path, &line) {
+        let _ = config::write_atomically(&trace_of(path), line.as_bytes());
     }
+}
+
+fn trace_says(key: &Path, line: &str) -> bool {
+    config::read_text(&trace_of(key), 1024).is_ok_and(|it| it == line)
 }

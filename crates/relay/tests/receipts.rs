@@ -372,3 +372,19 @@ async fn an_agent_with_a_certificate_keeps_another_from_founding_a_family_under_
     let refusal = newcomer.run(Standing::Active).await.unwrap_err();
     assert!(matches!(refusal, RelayError::FamilyKeyGone { .. }));
 }
+
+#[tokio::test]
+async fn so_does_an_agent_that_stops_for_want_of_its_family_key() {
+    let (mut member, mut newcomer) = (World::new().await, World::new().await);
+    let path = member.dir().join("family.key");
+    (member.family_key, newcomer.family_key) = (Some(path.clone()), Some(path));
+    member.run(Standing::Active).await.unwrap();
+    // Release 0.6 left no trace.
+    for name in ["family.key", "family.key.id"] {
+        fs::remove_file(member.dir().join(name)).unwrap();
+    }
+    let refusal = member.run(Standing::Active).await.unwrap_err();
+    assert!(matches!(refusal, RelayError::NoFamilyKey(..)));
+    let refusal = newcomer.run(Standing::Active).await.unwrap_err();
+    assert!(matches!(refusal, RelayError::FamilyKeyGone { .. }));
+}
