@@ -1,6 +1,7 @@
 //! A running client waits for a late list at guards that call, or only say that they will. In virtual time.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -86,6 +87,7 @@ struct Socket {
     servers: Arc<Servers>,
     number: u16,
     opened: Instant,
+    is_ready: AtomicBool,
     replies: UnboundedSender<Vec<u8>>,
     incoming: tokio::sync::Mutex<UnboundedReceiver<Vec<u8>>>,
 }
@@ -209,8 +211,15 @@ impl Socket {
 
 impl Datagrams for Socket {
     fn send<'a>(&'a self, datagram: &'a [u8]) -> Moving<'a> {
-        self.handle(datagram);
-        Box::pin(std::future::ready(Ok(datagram.len())))
+        Box::pin(async {
+            // A real socket takes nothing until its runtime has seen that it has room.
+            if !self.is_ready.load(Relaxed) {
+                tokio::task::yield_now().await;
+                self.is_ready.store(true, Relaxed);
+            }
+            self.handle(datagram);
+            Ok(datagram.len())
+        })
     }
 
     fn recv<'a>(&'a self, buffer: &'a mut [u8]) -> Moving<'a> {
@@ -238,6 +247,7 @@ impl Transport for Wires {
             servers: self.0.clone(),
             number: server.port.wrapping_sub(address(0).port()),
             opened: Instant::now(),
+            is_ready: false.into(),
             replies,
             incoming: incoming.into(),
         };

@@ -90,7 +90,7 @@ impl Watch {
         term: Duration,
         means: &Means,
     ) {
-        let step = Step::Listening(Listener::new(socket, exchange, means));
+        let step = Step::Listening(Listener::new(socket, exchange, 0, means));
         self.term = Some((Box::pin(time::sleep(term)), step));
     }
 
@@ -105,7 +105,10 @@ impl Watch {
             }
             Some(question) => Step::Opening(Box::pin(async move {
                 let socket = open(&*transport, &guard).await.ok()?;
-                Some((socket.into(), Exchange::new(question)))
+                let exchange = Exchange::new(question);
+                // A new socket takes nothing until the runtime has seen that it has room.
+                socket.send(&exchange.watch()).await.ok()?;
+                Some((socket.into(), exchange))
             })),
         };
         self.term = Some((Box::pin(time::sleep(term)), step));
@@ -142,7 +145,7 @@ impl Step {
             *self = match self {
                 Self::Opening(opening) => match ready!(opening.as_mut().poll(context)) {
                     Some((socket, exchange)) => {
-                        Self::Listening(Listener::new(socket, exchange, means))
+                        Self::Listening(Listener::new(socket, exchange, 1, means))
                     }
                     None => Self::Failed,
                 },
@@ -161,13 +164,13 @@ impl Step {
 }
 
 impl Listener {
-    fn new(socket: Arc<dyn Datagrams>, exchange: Exchange, means: &Means) -> Box<Self> {
+    fn new(socket: Arc<dyn Datagrams>, exchange: Exchange, sends: u32, means: &Means) -> Box<Self> {
         Box::new(Self {
             reply: receive(socket.clone()),
             socket,
             exchange,
             since: (means.clock)(),
-            sends: 0,
+            sends,
         })
     }
 
