@@ -70,6 +70,9 @@ A client without datagrams is calmed by a refusal, which tells it the line. Sile
 The square was kept, with a ceiling of the whole link. On seed 4101 `ten-times-by-stream` takes 18.2 s without a door, 21.8 with a ceiling of 80%, and 18.7 with this.
 Promises were a bad measure, since clients in a crowd leave most of them. Odds that could rise at once were another mistake: a full inbound link completes no handshake, which passed for calm.
 
+**A stream that gets in is not refused.** A client says that it will wait only after a refusal, so it had to win two lots. On seed 5101, with calmer clients, a place at the first try took those never served from 1,003 to 2 where half lack datagrams, and from 3,076 to 2,407 where all do.
+That holds while the odds are under a half, and costs the usual crowd 0.3 s. Under a fifth it left 31, and going by a line of 5 s left 8 and 3,407. Letting the odds rise four times as fast left 101.
+
 ## Harm
 
 Old and new gave the same p99s, to the digit, on seeds 4101 and 4102 of `grown`, `default`, `most-caches-hostile`, `throttled-phones`, `forged-junk` and `range-flood`.
@@ -84,6 +87,6 @@ It sent again each copy of a packet that had timed out, which made the collapse 
 - **A smaller share for offers,** 15% in place of 25%, gained a second, and showed each client to one more server.
 - **Promises that count the lasting rate of offers** cost 1.5 s.
 - **A door at the authorities** took the half without datagrams from 325 never served to 83. It would drop relays' uploads, whose addresses are too many for the kernel's program.
-- **Crowds without datagrams still leave some behind** at this load: 7% of a crowd that half lacks them, and 21% of one that wholly does, on seed 5101 with calmer clients. The caches' links are idle by then, and the authorities' is jammed. At ten times the capacity 6% of such clients are served, beside 43% of the others.
+- **Crowds without datagrams still leave some behind** at this load: 16% of a crowd that wholly lacks them, on seed 5101 with calmer clients. The kernel's repeats, which the scheduler doesn't count, then fill the caches' links. At ten times the capacity 6% of such clients are served, beside 43% of the others.
 - **Fourteen addresses that hold the whole crowd** take 1.8 floors, since each has a line of its own, in which even confirmations wait. Sending those at once gained 5 s of 48.
 - **Plain requests** make no line of questions, so a crowd of only those meets no door.

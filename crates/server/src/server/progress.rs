@@ -24,6 +24,7 @@ pub(super) struct Progress {
     input_ended: AtomicBool,
     is_end_a_hang_up: AtomicBool,
     was_served: AtomicBool,
+    is_lucky: AtomicBool,
     snapshot: Mutex<Option<Arc<Finished>>>,
     /// The place in line that its last large reply had, and when it last wrote.
     place: Mutex<Option<(Transfer, Instant)>>,
@@ -45,6 +46,7 @@ impl Progress {
             input_ended: AtomicBool::new(false),
             is_end_a_hang_up: AtomicBool::new(false),
             was_served: AtomicBool::new(false),
+            is_lucky: AtomicBool::new(false),
             snapshot: Mutex::default(),
             place: Mutex::default(),
         })
@@ -137,6 +139,15 @@ impl Progress {
         let mut place = self.place.lock().expect("no panic under the lock");
         place.take_if(|(_, since)| since.elapsed() > LEASE);
         place
+    }
+
+    /// Says whether it got in while most handshakes were dropped.
+    pub(super) fn set_lucky(&self, is_lucky: bool) {
+        self.is_lucky.store(is_lucky, Relaxed);
+    }
+
+    pub(super) fn is_lucky(&self) -> bool {
+        self.is_lucky.load(Relaxed)
     }
 
     /// A download's body has gone whole.

@@ -423,14 +423,20 @@ async fn queue_on_streams(port: &Port, from: fn(u16) -> [u8; 4]) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_herd_narrows_the_door_but_not_for_proxies_nor_at_a_host_that_takes_uploads() {
-    let proxy = IpAddr::from([192, 0, 2, 1]);
+async fn a_herd_narrows_the_door_but_not_for_proxies_or_probers_nor_at_a_host_that_takes_uploads() {
+    let [proxy, prober] = [[192, 0, 2, 1], [198, 51, 100, 1]].map(IpAddr::from);
     let herd = |number: u16| [127, 128 | number as u8, (number >> 8) as u8, 1];
     let cache = Port::with(|it| it.with_key(server_key()).behind(&[proxy]));
+    let mut probe = get("/");
+    (probe.headers_mut()).insert(wire::PROBER, "one".try_into().unwrap());
+    cache.ask(prober, probe).await;
     queue_on_streams(&cache, herd).await;
     let odds = cache.1.lock().unwrap().clone();
     assert!(odds.of(STRANGER.into()) < 0.5, "{odds:?}");
-    assert_eq!([proxy, PROXY.into()].map(|it| odds.of(it)), [1.0; 2]);
+    assert_eq!(
+        [proxy, PROXY.into(), prober].map(|it| odds.of(it)),
+        [1.0; 3]
+    );
 
     let authority = Port::with(|it| it.with_key(server_key()).answering_all());
     queue_on_streams(&authority, herd).await;
@@ -446,4 +452,25 @@ async fn a_flood_of_connections_narrows_only_its_own_door_and_that_opens_once_it
     assert!(odds_of(NEIGHBOUR) < 0.5 && odds_of(STRANGER) == 1.0);
     sleep(10 * SECOND).await;
     assert_eq!(odds_of(NEIGHBOUR), 1.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_question_that_passed_a_narrow_door_gets_a_place_in_place_of_a_refusal() {
+    let question = Question::new(&server_key().public(), &Ask::update(NOW - 1)).unwrap();
+    let port = Port::with(|it| it.with_key(server_key()));
+    let crowd = queue_on_streams(&port, |it| [127, 128 | it as u8, (it >> 8) as u8, 1]);
+    let is_let_in = async |from: IpAddr| {
+        let (stream, peer) = port.connect(from);
+        let request = post(wire::SEALED_PATH, question.bytes().to_vec().into());
+        let reply = send_on(stream, &peer.into(), request).await;
+        reply.unwrap().status().is_success()
+    };
+    let ask = async {
+        while port.1.lock().unwrap().of(STRANGER.into()) >= 0.5 {
+            sleep(SECOND / 10).await;
+        }
+        tokio::join!(is_let_in(STRANGER.into()), is_let_in(PROXY.into()))
+    };
+    let ((), answers) = tokio::join!(crowd, timeout(60 * SECOND, ask));
+    assert_eq!(answers, Ok((true, false)));
 }

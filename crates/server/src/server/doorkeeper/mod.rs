@@ -11,12 +11,12 @@
 //! See `journal/speed/a-door-that-drops-handshakes.md`.
 
 mod odds;
+mod spared;
 
 use std::convert::Infallible;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use lanternway_format::admission::{Prefix, Width};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -25,24 +25,21 @@ use super::uplink::Uplink;
 use crate::Metrics;
 pub use odds::Odds;
 use odds::{Ledger, Load, RETRY, STEP};
+use spared::Spared;
 
 pub(super) struct Doorkeeper {
     ledger: Mutex<Ledger>,
-    /// The hosts whose handshakes are always answered, beside known servers'.
-    spared: Vec<Prefix>,
+    spared: Mutex<Spared>,
     uplink: Arc<Uplink>,
     started: Instant,
     noted: Notify,
 }
 
 impl Doorkeeper {
-    /// A proxy has answered its clients' handshakes already, so dropping its own would only make them wait. One on this
-    /// host may be unnamed.
     pub(super) fn new(uplink: Arc<Uplink>, proxies: &[IpAddr]) -> Self {
-        let own = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
         Self {
             ledger: Mutex::default(),
-            spared: proxies.iter().chain(&own).copied().map(host).collect(),
+            spared: Spared::new(proxies).into(),
             uplink,
             started: Instant::now(),
             noted: Notify::new(),
@@ -52,7 +49,7 @@ impl Doorkeeper {
     /// Notes a connection, if it is a client's beside a long line.
     pub(super) fn note(&self, party: Party) {
         if let Party::Client(from) = party
-            && !self.spared.contains(&host(from))
+            && !self.spared().contains(from)
             && !(self.uplink.expected_wait(party, Class::Datagram)).is_ok_and(|it| it < RETRY)
         {
             self.ledger().note(self.started.elapsed(), from);
@@ -60,9 +57,21 @@ impl Doorkeeper {
         }
     }
 
+    /// Notes a request that claims to be an authority's probe or test download.
+    pub(super) fn note_prober(&self, from: IpAddr) {
+        self.spared().note_prober(self.started.elapsed(), from);
+    }
+
+    /// Whether most handshakes from this address are dropped.
+    pub(super) fn is_narrow_for(&self, from: IpAddr) -> bool {
+        let odds = self.ledger().odds.of(from);
+        odds < 0.5 && !self.spared().contains(from)
+    }
+
     /// Tells the odds whenever they change.
     pub(super) async fn keep(&self, metrics: &Metrics, tell: impl Fn(Odds)) -> Infallible {
         let counts = || [&metrics.useful_streams, &metrics.datagrams_opened].map(|it| it.get());
+        let mut told = Odds::default();
         loop {
             while self.ledger().is_idle() {
                 self.noted.notified().await;
@@ -76,23 +85,27 @@ impl Doorkeeper {
                 connection: self.uplink.time_for_connection(),
                 is_common_long: self.uplink.common_wait() >= RETRY,
             };
-            self.step(load).into_iter().for_each(&tell);
+            let odds = self.step(load);
+            if odds != told {
+                told.clone_from(&odds);
+                tell(odds);
+            }
         }
     }
 
-    fn step(&self, load: Load) -> Option<Odds> {
-        let mut ledger = self.ledger();
-        let has_changed = ledger.step(self.started.elapsed(), load);
-        let mut odds = has_changed.then(|| ledger.odds.clone())?;
-        (odds.ranges).splice(..0, self.spared.iter().map(|host| (*host, 1.0)));
-        Some(odds)
+    fn step(&self, load: Load) -> Odds {
+        let mut odds = self.ledger().step(self.started.elapsed(), load).clone();
+        if odds != Odds::default() {
+            (odds.ranges).splice(..0, self.spared().hosts().map(|host| (host, 1.0)));
+        }
+        odds
+    }
+
+    fn spared(&self) -> MutexGuard<'_, Spared> {
+        self.spared.lock().expect("no panic under the lock")
     }
 
     fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock().expect("no panic under the lock")
     }
-}
-
-fn host(address: IpAddr) -> Prefix {
-    Prefix::of(address.to_canonical(), Width::Host)
 }

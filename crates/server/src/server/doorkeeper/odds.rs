@@ -86,8 +86,8 @@ impl Ledger {
         self.notes.is_empty() && self.odds == Odds::default()
     }
 
-    /// Sets the odds anew, and says whether they have changed.
-    pub(super) fn step(&mut self, now: Duration, load: Load) -> bool {
+    /// Sets the odds anew.
+    pub(super) fn step(&mut self, now: Duration, load: Load) -> &Odds {
         while (self.notes.pop_front_if(|it| it.at + RETRY < now)).is_some() {}
         while (self.loads.pop_front_if(|it| it.0 + RETRY < now)).is_some() {}
         self.loads.push_back((now, load));
@@ -107,9 +107,8 @@ impl Ledger {
             ranges: ranges.filter(|(_, odds)| *odds < 1.0).collect(),
             others: next_odds(self.odds.others, &others, allowed),
         };
-        let has_changed = odds != self.odds;
         self.odds = odds;
-        has_changed
+        &self.odds
     }
 
     /// Streams' part of the answers says both how much of the server is their due, and how likely a connection is to
