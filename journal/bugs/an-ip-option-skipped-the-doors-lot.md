@@ -7,3 +7,5 @@
 **Fix.** Only a packet with a plain header can pass for a handshake's end. All others draw lots, in either family.
 
 **Test.** `an_option_in_the_ip_header_spares_no_handshake_its_lot`.
+
+**The same mistake elsewhere.** The tester then chose IPv6 addresses with an authority's mark, which the kernel sends to the servers' queue without a lot. Those counted in the same way. Now only the clients' queue is counted. The tester's script shows the fix, and no test in the repository does.
