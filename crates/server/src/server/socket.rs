@@ -103,7 +103,13 @@ impl Socket {
         match self.fresh.as_ref().or(registered.as_deref()) {
             // The reactor's word may be a step behind.
             Some(mut socket) => {
-                (socket.read(&mut [0])).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+                let read = socket.read(&mut [0]);
+                if let Ok(1) = read {
+                    // The rest has crossed the link too, though it will never be read.
+                    let rest = rustix::io::ioctl_fionread(socket).unwrap_or(0);
+                    self.count(1 + rest as usize, false);
+                }
+                read.is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
             }
             None => (self.poll_more(&mut Context::from_waker(Waker::noop()))).is_pending(),
         }

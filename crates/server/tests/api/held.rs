@@ -17,7 +17,7 @@ use crate::support::*;
 const SECOND: Duration = Duration::from_secs(1);
 const CALL: &str = "HTTP/1.1 202";
 
-fn request(held: u64, headers: &str) -> Vec<u8> {
+pub fn request(held: u64, headers: &str) -> Vec<u8> {
     let question = Question::new(&server_key().public(), &Ask::update(held)).unwrap();
     let (path, length) = (wire::WATCH_PATH, question.bytes().len());
     let head = format!("POST {path} HTTP/1.1\r\n{headers}content-length: {length}\r\n\r\n");

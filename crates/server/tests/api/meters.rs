@@ -42,6 +42,25 @@ async fn a_reply_that_the_kernel_sends_again_is_counted_again() {
     .await;
 }
 
+#[tokio::test]
+async fn bytes_behind_a_request_to_be_held_are_counted() {
+    const JUNK_BYTES: usize = 25_000;
+    let (test, folder) = (network_at(1, |_| {}), tempfile::tempdir().unwrap());
+    let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
+    let server = Server::bind(free_address(), archive, Limits::default()).unwrap();
+    let mut client = TcpStream::connect(server.local_addr()).await.unwrap();
+    let loaded = [crate::held::request(1, ""), vec![0; JUNK_BYTES]].concat();
+    client.write_all(&loaded).await.unwrap();
+    let (server, meter) = (server.with_key(server_key()), Meter::default());
+    tokio::spawn((server.with_meter(meter.clone())).serve(|_| std::future::pending()));
+    let mut counted = 0;
+    eventually("the junk is counted", async || {
+        counted += meter.take_bytes();
+        counted > JUNK_BYTES as u64
+    })
+    .await;
+}
+
 /// A known limit. The kernel answers for a port that is closed, as that of a cache is once it has spent its cap.
 #[tokio::test]
 #[should_panic(expected = "the packets go uncounted")]
