@@ -10,14 +10,27 @@ use lanternway_net::{Datagrams, Endpoint, Stream, Transport, http::HttpError, ra
 
 use crate::{Offence, Policy, Server};
 
+/// How a stream is left whose server has said nothing.
+#[derive(Clone, Copy)]
+pub(crate) enum Leaving {
+    /// The server is sure to learn of it, and would otherwise hold a watch for its whole term.
+    Close,
+    /// Its request isn't sent again.
+    Reset,
+}
+
 /// The second address is tried once the first has had its `patience`.
 pub(crate) async fn connect(
     transport: &dyn Transport,
+    leaving: Leaving,
     server: &Server,
     patience: Duration,
 ) -> Result<Box<dyn Stream>, Offence> {
     let endpoints: Vec<_> = endpoints(server).collect();
-    let attempts = (0..endpoints.len()).map(|index| transport.connect(&endpoints[index]));
+    let attempts = (0..endpoints.len()).map(|index| match leaving {
+        Leaving::Close => transport.connect(&endpoints[index]),
+        Leaving::Reset => transport.connect_tentatively(&endpoints[index]),
+    });
     race::first(attempts, patience).await.map_err(unreachable)
 }
 

@@ -5,9 +5,10 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use lanternway_format::admission::is_public;
-use tokio::net::{TcpSocket, UdpSocket};
+use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 
 use crate::protect::protect;
+use crate::tentative::Tentative;
 use crate::{
     Binding, Connecting, Datagrams, Endpoint, Moving, Nat64, Opening, Preparing, Stream, Transport,
     race,
@@ -34,6 +35,18 @@ impl Tcp {
         own: Option<IpAddr>,
         server: SocketAddr,
     ) -> io::Result<Box<dyn Stream>> {
+        Ok(Box::new(Self::open(own, server).await?))
+    }
+
+    /// The same, but [tentatively](Transport::connect_tentatively).
+    pub async fn connect_tentatively_from(
+        own: Option<IpAddr>,
+        server: SocketAddr,
+    ) -> io::Result<Box<dyn Stream>> {
+        Ok(Box::new(Tentative::from(Self::open(own, server).await?)))
+    }
+
+    async fn open(own: Option<IpAddr>, server: SocketAddr) -> io::Result<TcpStream> {
         let socket = match server {
             SocketAddr::V4(_) => TcpSocket::new_v4()?,
             SocketAddr::V6(_) => TcpSocket::new_v6()?,
@@ -46,7 +59,7 @@ impl Tcp {
         // The handshake's last packet then carries the request, so a cache is woken once for both.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_quickack(false)?;
-        Ok(Box::new(socket.connect(server).await?))
+        socket.connect(server).await
     }
 
     /// Connects by this host's own routes alone. Through a translator, the network's name server would choose
@@ -83,12 +96,13 @@ impl Transport for Tcp {
     }
 
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
-        Box::pin(async {
-            let addresses = resolve(server).await?.into_iter();
-            let attempts =
-                addresses.map(|address| reach(address, |to| Self::connect_from(None, to)));
-            race::first(attempts, HEAD_START).await
-        })
+        Box::pin(reach_any(server, |to| Self::connect_from(None, to)))
+    }
+
+    fn connect_tentatively<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        Box::pin(reach_any(server, |to| {
+            Self::connect_tentatively_from(None, to)
+        }))
     }
 
     fn connect_as<'a>(&'a self, own: IpAddr, server: &'a Endpoint) -> Connecting<'a> {
@@ -166,6 +180,17 @@ async fn datagram_socket(address: SocketAddr) -> io::Result<UdpSocket> {
 
 async fn look_up(name: Endpoint) -> io::Result<Vec<SocketAddr>> {
     name.addresses().await
+}
+
+async fn reach_any<A>(
+    server: &Endpoint,
+    attempt: fn(SocketAddr) -> A,
+) -> io::Result<Box<dyn Stream>>
+where
+    A: Future<Output = io::Result<Box<dyn Stream>>>,
+{
+    let addresses = resolve(server).await?.into_iter();
+    race::first(addresses.map(|address| reach(address, attempt)), HEAD_START).await
 }
 
 async fn reach<T, A>(address: SocketAddr, attempt: impl Fn(SocketAddr) -> A) -> io::Result<T>

@@ -25,6 +25,12 @@ pub trait Transport: Send + Sync {
         self.connect(server)
     }
 
+    /// As [`connect`](Self::connect), for a request that is of no use once it is given up. If the stream is dropped
+    /// before anything has been read, what was written needn't arrive. By default it is like any other.
+    fn connect_tentatively<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        self.connect(server)
+    }
+
     /// Waits for what this host must do before it can connect, such as looking a name up. That time
     /// is not held against the server. By default there is nothing to do.
     fn prepare<'a>(&'a self, _server: &'a Endpoint) -> Preparing<'a> {

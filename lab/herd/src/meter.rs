@@ -65,14 +65,24 @@ impl Meter {
     }
 }
 
-impl Transport for Metered<Path> {
-    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+impl Metered<Path> {
+    fn count<'a>(&self, server: &Endpoint, connecting: Connecting<'a>) -> Connecting<'a> {
         let meter = self.1.clone();
         meter.open(server);
         Box::pin(async move {
             let count = move |bytes: &[u8]| meter.add(bytes.len());
-            Ok(Box::new(InspectReader::new(self.0.connect(server).await?, count)) as _)
+            Ok(Box::new(InspectReader::new(connecting.await?, count)) as _)
         })
+    }
+}
+
+impl Transport for Metered<Path> {
+    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        self.count(server, self.0.connect(server))
+    }
+
+    fn connect_tentatively<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        self.count(server, self.0.connect_tentatively(server))
     }
 
     fn carries_datagrams(&self) -> bool {

@@ -126,8 +126,14 @@ impl Path {
         .await
     }
 
-    async fn connect_through(&self, server: &Endpoint) -> io::Result<Box<dyn Stream>> {
-        let stream = self.reach(server, |it| self.connect_to(it)).await?;
+    async fn connect_through(
+        &self,
+        server: &Endpoint,
+        is_tentative: bool,
+    ) -> io::Result<Box<dyn Stream>> {
+        let stream = self
+            .reach(server, |it| self.connect_to(it, is_tentative))
+            .await?;
         Ok(match self.own_line.clone() {
             Some(line) => line.stream(stream),
             None => stream,
@@ -145,11 +151,20 @@ impl Path {
         })
     }
 
-    async fn connect_to(&self, server: Endpoint) -> io::Result<Box<dyn Stream>> {
+    async fn connect_to(
+        &self,
+        server: Endpoint,
+        is_tentative: bool,
+    ) -> io::Result<Box<dyn Stream>> {
         match (&self.medium, server.socket_addr()) {
             (Medium::Simulated(network), _) => {
                 let (from, to) = self.ipv4_ends(&server)?;
-                Ok(Box::new(network.connect(from, to).await?))
+                let mut stream = network.connect(from, to).await?;
+                stream.is_tentative = is_tentative;
+                Ok(Box::new(stream))
+            }
+            (_, Some(address)) if is_tentative => {
+                Tcp::connect_tentatively_from(self.own(), address).await
             }
             (_, Some(address)) => Tcp::connect_from(self.own(), address).await,
             (_, None) => Tcp.connect(&server).await,
@@ -182,15 +197,25 @@ impl Path {
 impl Transport for Path {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
         if !self.answers_handshakes {
-            return Box::pin(self.connect_through(server));
+            return Box::pin(self.connect_through(server, false));
         }
         let (near, mut proxy) = tokio::io::duplex(PROXY_BYTES);
         let (path, server) = (self.clone(), server.clone());
         tokio::spawn(async move {
-            tokio::io::copy_bidirectional(&mut proxy, &mut path.connect_through(&server).await?)
-                .await
+            tokio::io::copy_bidirectional(
+                &mut proxy,
+                &mut path.connect_through(&server, false).await?,
+            )
+            .await
         });
         Box::pin(async { Ok(Box::new(near) as _) })
+    }
+
+    fn connect_tentatively<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        match self.answers_handshakes {
+            true => self.connect(server),
+            false => Box::pin(self.connect_through(server, true)),
+        }
     }
 
     fn carries_datagrams(&self) -> bool {

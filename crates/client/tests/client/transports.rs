@@ -1,11 +1,12 @@
 //! Addresses, SOCKS5, and the limits of the HTTP client.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use lanternway_format::Period;
 use lanternway_net::http::{self, HttpError};
-use lanternway_net::{Endpoint, Socks5, wire};
+use lanternway_net::{Endpoint, Socks5, Tcp, Transport as _, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -146,4 +147,47 @@ async fn an_exchange_keeps_to_its_limits() {
         exchange(Trickling, length).await,
         Err(HttpError::Timeout(_))
     ));
+}
+
+/// How the rest of what a peer sends ends.
+async fn ending(mut stream: TcpStream) -> Result<(), ErrorKind> {
+    let read = stream.read_to_end(&mut Vec::new()).await;
+    read.map(drop).map_err(|error| error.kind())
+}
+
+#[tokio::test]
+async fn a_download_resets_a_stream_that_it_leaves_unanswered() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = World::new([])
+        .client()
+        .only(listener.local_addr().unwrap().into());
+    let client = client.build().unwrap();
+    let stream = tokio::select! {
+        refresh = client.refresh() => panic!("nothing was served: {refresh:?}"),
+        stream = async {
+            let mut stream = listener.accept().await.unwrap().0;
+            stream.read_u8().await.unwrap();
+            stream
+        } => stream,
+    };
+    drop(client);
+    assert_eq!(ending(stream).await, Err(ErrorKind::ConnectionReset));
+}
+
+#[tokio::test]
+async fn a_stream_that_was_answered_is_closed_and_so_is_any_that_is_not_a_downloads() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let server = listener.local_addr().unwrap().into();
+    let mut answered = Tcp.connect_tentatively(&server).await.unwrap();
+    answered.write_u8(1).await.unwrap();
+    let mut far = listener.accept().await.unwrap().0;
+    far.write_u8(2).await.unwrap();
+    answered.read_u8().await.unwrap();
+    drop(answered);
+    assert_eq!(ending(far).await, Ok(()));
+
+    let mut upload = Tcp.connect(&server).await.unwrap();
+    upload.write_u8(1).await.unwrap();
+    drop(upload);
+    assert_eq!(ending(listener.accept().await.unwrap().0).await, Ok(()));
 }

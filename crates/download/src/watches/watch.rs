@@ -14,7 +14,7 @@ use lanternway_net::pull::Token;
 use lanternway_net::seal::{Ask, Question};
 use lanternway_net::{Datagrams, Transport, time, wire};
 
-use crate::sending::{connect, open, send_unless_full};
+use crate::sending::{Leaving, connect, open, send_unless_full};
 use crate::{Policy, Server};
 
 /// More than any reply to a watch has.
@@ -223,7 +223,13 @@ async fn hold(
     question: Question,
 ) -> Option<StatusCode> {
     // Nobody waits for this, so a second address is tried only if the first is surely slow.
-    let stream = connect(&*transport, &guard, Policy::TUNNELLED.patience).await;
+    let stream = connect(
+        &*transport,
+        Leaving::Close,
+        &guard,
+        Policy::TUNNELLED.patience,
+    )
+    .await;
     let mut pipeline = Pipeline::new(stream.ok()?, &guard.endpoint);
     pipeline.send_last(post(
         wire::WATCH_PATH,

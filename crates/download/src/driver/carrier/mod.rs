@@ -36,6 +36,7 @@ use self::race::Race;
 use self::wanted::Wanted;
 use super::{Order, Orders, Outbox, narrow};
 use crate::machine::{Answer, Event, Subject};
+use crate::sending::{self, Leaving};
 use crate::{Offence, Policy, Server};
 
 /// What TCP sends before it first waits. So much is on its way whatever the client does.
@@ -395,7 +396,13 @@ impl<'a> Carrier<'a> {
 }
 
 pub(super) async fn connect(route: &Route<'_>) -> Result<Box<dyn Stream>, Offence> {
-    crate::sending::connect(route.transport, &route.server, route.policy.patience).await
+    sending::connect(
+        route.transport,
+        Leaving::Reset,
+        &route.server,
+        route.policy.patience,
+    )
+    .await
 }
 
 /// The request for a sealed question. If it `waits`, it joins a line instead of being refused.

@@ -15,6 +15,8 @@ pub(crate) struct Stream {
     pub(super) network: Arc<Network>,
     pub(super) connection: Connection,
     pub(super) side: usize,
+    /// Whether it is reset if it is dropped before anything has been read.
+    pub(crate) is_tentative: bool,
 }
 
 impl AsyncRead for Stream {
@@ -100,11 +102,12 @@ impl Drop for Stream {
     fn drop(&mut self) {
         let (network, side) = (&self.network, self.side);
         let mut ends = self.connection.ends();
+        let is_abandoned = self.is_tentative && ends[1 - side].read == 0;
         let (has_unread, end) = (ends[1 - side].unread() > 0, &mut ends[side]);
         (end.is_dropped, end.is_closed, end.wakers) = (true, true, [None, None]);
         if end.congestion.is_none() {
             end.fail(ErrorKind::ConnectionAborted);
-        } else if has_unread {
+        } else if has_unread || is_abandoned {
             (self.connection).reset(network, &mut ends, side, network.now());
         } else {
             self.connection.flush_soon(network, end, side);
