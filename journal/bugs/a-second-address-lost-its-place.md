@@ -19,3 +19,5 @@ The merge now counts first, and sorts only the entries whose addresses are over 
 **Tests.** The last three of `crates/merge/tests/places.rs`. The first of those shows the fault under version 7.
 
 **Cost.** A word in the annex while such a relay is down.
+
+**What is left.** A model that tested the fix read two gaps in the code, which nobody has run. An entry has one turn for both addresses, so a relay that returns with a new IPv4 address loses its second's place to a guest. And a reserved address holds no room in its prefix's budget for the snapshot, so it stays unlisted if others fill that meanwhile.
