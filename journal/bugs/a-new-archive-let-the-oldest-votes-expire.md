@@ -17,7 +17,7 @@ These are simulated, with nine sources behind one link, and a start 168 lists be
 
 **Tests.** `a_new_archive_on_a_slow_link_gets_all_votes_that_were_still_kept_when_it_began` and `two_liars_cost_it_only_the_two_oldest_on_a_link_with_a_tenth_to_spare`.
 
-**Cost.** Recent votes wait behind the week's, for up to 69 periods at a load of 0.4, and 158 at 0.9. A test had demanded 60 at that load, and was replaced. No schedule can meet that without loss: within 60 periods it would have to fetch the 60 oldest and the 48 latest, which takes 97.
+**Cost.** Recent votes wait behind the week's, for up to 69 periods at a load of 0.4, and 158 at 0.9. A test had demanded 60 at that load, and was replaced. No schedule can meet that without loss: within 60 periods it would have to fetch the 60 oldest and the 48 latest, which takes 97. The new test allows each list ten periods beyond what the link needs for all votes up to its own. The worst is seven.
 
 **The fix caused a worse loss.** A model that tested it on real processes saw a signed list that had been passed over expire behind the week's votes, which were all overdue and so came first. Each source is now asked for such a list before any votes, until it denies having one (`each_source_is_asked_for_a_passed_over_list_before_any_votes_until_it_denies_having_one`). To put it first for good would repeat hundreds of questions ahead of the votes after each outage.
 

@@ -167,8 +167,12 @@ fn a_new_archive_on_a_slow_link_gets_all_votes_that_were_still_kept_when_it_bega
 #[test]
 #[ignore = "long"]
 fn two_liars_cost_it_only_the_two_oldest_on_a_link_with_a_tenth_to_spare() {
-    let lost = lost_by_a_new_archive(2, 0.9);
-    assert!(lost.iter().all(|period| *period <= 2), "{lost:?}");
+    let delays = delays_if_kept(HISTORY_DOCUMENTS as u32, 500, 168, 2, |_| 0.9);
+    // Each list's votes wait for what the link needs for all up to them, and at most ten periods more.
+    for period in 3..=330_u32 {
+        let needed = period * 9 / 10 - period.saturating_sub(168);
+        assert_within(needed + 10, &delays[period as usize - 1..][..1]);
+    }
 }
 
 #[test]
