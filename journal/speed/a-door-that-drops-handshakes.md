@@ -78,6 +78,18 @@ That holds while the odds are under a half, and costs the usual crowd 0.3 s. Und
 Old and new gave the same p99s, to the digit, on seeds 4101 and 4102 of `grown`, `default`, `most-caches-hostile`, `throttled-phones`, `forged-junk` and `range-flood`.
 With half of `ten-times-the-clients` lacking datagrams, 17.3 and 16.8 s became 14.7 and 14.4. Those runs had the ceiling of 80%, and no lapses.
 
+## Everything together
+
+These have the calmer clients, which also reset the streams that they leave.
+
+| Load | Never served | p99, in floors |
+|---|---|---|
+| As it is, shrunk three times, on seeds 6101 to 6103 | 0 | 1.22, 1.22 and 1.22 |
+| Half without datagrams, on seeds 6101 and 6102 | 0 | 1.86 and 1.78 |
+| All without, on seed 6101 | 7% | |
+| All behind one address, on seed 6101 | 0 | 1.41 |
+| Ten times the capacity, shrunk twelve times, on seed 6101 | 58%; of those without datagrams, 92% | Goodput of 53 to 70%, from 4 to 68 s |
+
 ## The simulator was wrong twice
 
 It sent again each copy of a packet that had timed out, which made the collapse worse: 5,649 were never served, and 2,342 after the repair. And its kernel never repeated an answer to a handshake, so at ten times the capacity the door saw nothing, and stayed open.
@@ -87,6 +99,6 @@ It sent again each copy of a packet that had timed out, which made the collapse 
 - **A smaller share for offers,** 15% in place of 25%, gained a second, and showed each client to one more server.
 - **Promises that count the lasting rate of offers** cost 1.5 s.
 - **A door at the authorities** took the half without datagrams from 325 never served to 83. It would drop relays' uploads, whose addresses are too many for the kernel's program.
-- **Crowds without datagrams still leave some behind** at this load: 16% of a crowd that wholly lacks them, on seed 5101 with calmer clients. The kernel's repeats, which the scheduler doesn't count, then fill the caches' links. At ten times the capacity 6% of such clients are served, beside 43% of the others.
+- **Crowds without datagrams still leave some behind** at this load: 7% of a crowd that wholly lacks them. The kernel's repeats, which the scheduler doesn't count, then fill the caches' links. At ten times the capacity 8% of such clients are served, beside 46% of the others.
 - **Fourteen addresses that hold the whole crowd** take 1.8 floors, since each has a line of its own, in which even confirmations wait. Sending those at once gained 5 s of 48.
 - **Plain requests** make no line of questions, so a crowd of only those meets no door.
