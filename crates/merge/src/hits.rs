@@ -104,7 +104,8 @@ pub(crate) fn of_unlisted(old: &Body, body: &Body, dropped: &[Entry]) -> Vec<San
     let added = sanctioned.map(|entry| Sanctioned {
         id: entry.id(),
         flags: entry.flags & SANCTIONS,
-        hits: entry.hits().collect(),
+        // One that is crowded out may have tenants. Earlier versions carry the record, and know of none.
+        hits: (entry.hits().map(|it| Hit::new(it.selectors, it.age))).collect(),
     });
     let is_needed = |record: &Sanctioned| {
         !record.hits.is_empty()

@@ -145,3 +145,30 @@ fn only_version_8_notes_a_tenant_and_only_of_the_address_that_it_took() {
         }
     }
 }
+
+/// Every version carries records, and release 0.6 would write them without.
+#[test]
+fn the_record_of_a_relay_that_was_crowded_out_has_no_tenants() {
+    let mut entry = testing::entry(0);
+    entry.add_hits(&[Hit {
+        has_tenant: [true, false],
+        ..hit(7, 5)
+    }]);
+    (entry.flags, entry.idle_since) = (Flags::RUNNING, Some(Height(1)));
+    let holder = |number| {
+        let mut holder = testing::entry(number);
+        holder.profile.ipv4 = entry.profile.ipv4;
+        holder
+    };
+    let mut world = World::new((1..40).map(holder).chain([entry.clone()]));
+    world.edit(|body| body.height = Height(2000));
+    // It is voted valid, and its hit stays since no vote clears it.
+    let named = Opinion {
+        known: Flags::VALID,
+        ..world::UP
+    };
+    let votes = vec![world.vote(vec![named; 40]); 9];
+    world.only = Some(Version::V8);
+    let record = world.merge(&votes, &[]).sanctioned(entry.id()).unwrap();
+    assert_eq!(record.hits, [hit(7, 5)]);
+}
