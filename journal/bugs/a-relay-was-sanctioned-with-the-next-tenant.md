@@ -22,6 +22,8 @@ It is true that an honest tenant looks like a key that the relay has planted. Bu
 
 **Tests.** `a_relay_is_spared_by_a_sanction_of_the_next_days_tenant`, and those that follow it in the judge's `hits.rs`. `only_version_8_notes_a_tenant_and_only_of_the_address_that_it_took` covers the format and an order back.
 
-**Cost.** A hit has a further field. A bad relay that leaves before the fifth vote escapes if another relay comes to its very address meanwhile. Operators must then name its id.
+Another model then broke this fix in two ways. A relay that was crowded out and dropped took its mark into its `sanctioned` line, which release 0.6 writes without, so the two merged differently after an order back (`the_record_of_a_relay_that_was_crowded_out_has_no_tenants`). And a marked hit still counted as recording its range, so a relay that had moved next door wasn't hit there (`a_relay_that_stays_in_the_range_is_hit_again_once_its_first_address_has_a_tenant`). Both are fixed.
+
+**Cost.** A hit has a further field. A bad relay that leaves before the fifth vote escapes if another relay comes to the very address of its hit meanwhile. Operators must then name its id.
 
 **What is left.** Within the week, the relay is still sanctioned with a newcomer elsewhere in the range (`a_relay_is_spared_by_a_sanction_of_a_newcomer_next_door`, expected to fail). So it is with a cache, with a tenant that came while the relay was still listed as running there or before the hit, and under merge version 7. Nothing shows whom the last operators mean, and a pardon frees it.

@@ -110,7 +110,7 @@ impl Past {
             let recorded = || {
                 self.hits
                     .iter()
-                    .flat_map(|hit| list.matching(hit.selectors))
+                    .flat_map(|hit| list.matching(hit.still_its_own()))
             };
             let mut naming = self.listed.into_iter().flat_map(|it| list.matching(it));
             naming.any(|pattern| recorded().all(|known| known != pattern))

@@ -436,6 +436,18 @@ async fn an_old_neighbour_in_a_wider_range_frees_nobody() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_relay_that_stays_in_the_range_is_hit_again_once_its_first_address_has_a_tenant() {
+    let mut chain = Chain::new([]);
+    chain.round(&[chain.arrival(RELAY, into_range)]).await;
+    name(&chain, 6..9, Flags::VALID, &[RANGE]);
+    chain.change(next_door).await;
+    chain.round(&[chain.arrival(RELAY + 1, into_range)]).await;
+    chain.change(shed_all).await;
+    chain.rounds(2).await;
+    assert!(!chain.is_spared(Flags::VALID).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tenant_lifts_no_sanction() {
     for sanction in SANCTIONS {
         let mut chain = Chain::after_a_hit(ALL, sanction, RANGE, into_range).await;
