@@ -17,6 +17,6 @@
 
 **Test.** `a_farewell_lasts_until_the_file_has_been_without_its_relay`, on real processes.
 
-**A gap in the fix.** A model that tested it mended a rename in a second edit, since the new name was refused or `dir` was forgotten. The section in between never had the relay's key, so the start was dropped. A new section now keeps the starts of the relays that lost their sections in the same edit, and hands them to its own successor. The same test covers both slips.
+**A gap in the fix.** A model that tested it mended a rename in a second edit, since the new name was refused or `dir` was forgotten. The section in between never had the relay's key, so the start was dropped. A new section now keeps the starts of the relays that lost their sections in the same edit, and hands them to its own successor. The same test covers both slips. At first it kept them for ever, and another model showed that a relay which came back much later then stayed out, though it had never left. They now lapse once the section has served another relay for 24 periods, which is the soonest that the list drops a relay (`a_section_stands_for_the_one_before_until_it_has_long_served_another_relay`).
 
 **What is left.** To remove the old section in one edit, and add the new one seconds later, is a start, as the manual says.

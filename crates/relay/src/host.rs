@@ -146,7 +146,9 @@ impl Host {
             }
         }
         let goes_on = |name: &Word| wanted.contains_key(name) && !berths.contains_key(name);
-        let earlier = (!berths.is_empty()).then(|| Earlier::of(self.starts.clone(), goes_on));
+        let period = self.network.schedule().length;
+        let earlier =
+            (!berths.is_empty()).then(|| Earlier::of(self.starts.clone(), goes_on, period));
         self.starts.retain(|name, _| wanted.contains_key(name));
         for (name, config) in wanted {
             let (mut fault, mut condition) = (config.as_ref().err().map(|it| it.to_string()), None);

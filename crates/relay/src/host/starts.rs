@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use lanternway_announce::Command;
-use lanternway_format::{Fingerprint, Word};
+use lanternway_format::{Entry, Fingerprint, Word};
 
 type Commands = BTreeMap<Fingerprint, Command>;
 
@@ -40,16 +41,31 @@ struct State {
     last: Option<Fingerprint>,
     /// The relays that lost their sections when it came. It may be a rename that went wrong, and to mend that is no start.
     meant: Arc<Commands>,
+    /// When it then first read a key.
+    served_since: Option<Instant>,
+}
+
+impl State {
+    /// A section that has long served a relay of its own was no slip. Once the list has dropped the other relay, its
+    /// old command could also take another host's last upload for a farewell.
+    fn still_meant(&self, period: Duration) -> Option<Arc<Commands>> {
+        let longest = period * Entry::IDLE_DOCUMENTS as u32;
+        (self.served_since.is_none_or(|it| it.elapsed() < longest)).then(|| self.meant.clone())
+    }
 }
 
 impl Earlier {
-    pub fn of(by_name: BTreeMap<Word, Start>, goes_on: impl Fn(&Word) -> bool) -> Self {
+    pub fn of(
+        by_name: BTreeMap<Word, Start>,
+        goes_on: impl Fn(&Word) -> bool,
+        period: Duration,
+    ) -> Self {
         let relay = |start: &Start| {
             let state = start.state();
             state.last.map(|id| (id, state.had[&id].clone()))
         };
         let ended = || by_name.iter().filter(|it| !goes_on(it.0)).map(|it| it.1);
-        let mut meant = Vec::from_iter(ended().map(|it| it.state().meant.clone()));
+        let mut meant = Vec::from_iter(ended().filter_map(|it| it.state().still_meant(period)));
         meant.dedup_by(|one, other| Arc::ptr_eq(one, other));
         let meant = meant.iter().flat_map(|it| Commands::clone(it));
         Self {
@@ -66,7 +82,7 @@ impl Earlier {
         let mut state = before.map(|it| it.state().clone()).unwrap_or_default();
         state.unused.get_or_insert_default();
         state.handed.push(self.relays.clone());
-        state.meant = self.displaced.clone();
+        (state.meant, state.served_since) = (self.displaced.clone(), None);
         Start {
             dir: dir.into(),
             state: Arc::new(Mutex::new(state)),
@@ -84,10 +100,38 @@ impl Start {
         let command = known.cloned().or(unused).unwrap_or_default();
         state.had.insert(id, command.clone());
         state.last = Some(id);
+        state.served_since.get_or_insert_with(Instant::now);
         command
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder panics")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_section_stands_for_the_one_before_until_it_has_long_served_another_relay() {
+        let (name, dir): (Word, _) = ("a".parse().unwrap(), Path::new("a"));
+        let [first, second] = [1, 2].map(|it| Fingerprint([it; 16]));
+        let hour = Duration::from_secs(3600);
+        for (has_served, period, stands) in [
+            (true, hour, true),
+            (true, Duration::ZERO, false),
+            (false, Duration::ZERO, true),
+        ] {
+            let without =
+                |start| Earlier::of(BTreeMap::from([(name.clone(), start)]), |_| false, period);
+            let start = Earlier::of(BTreeMap::new(), |_| false, period).start(&name, dir);
+            start.command(first);
+            let next = without(start).start(&"b".parse().unwrap(), Path::new("b"));
+            if has_served {
+                next.command(second);
+            }
+            assert_eq!(without(next).displaced.contains_key(&first), stands);
+        }
     }
 }
