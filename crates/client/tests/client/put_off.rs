@@ -125,3 +125,14 @@ fn servers_that_connect_and_say_nothing_get_no_more_padding() {
     assert!(run.datagrams > 2);
     assert_eq!(run.padded, 2);
 }
+
+#[test]
+fn a_forged_refusal_is_tried_on_a_stream_however_long_others_have_put_the_client_off() {
+    for guards in [[LIAR, Busy, Busy, ForgedBusy], [Busy; 4]] {
+        // With ten true refusals among them, the retries run out first.
+        for (busy, most_s) in [(0, 20), (4, 50), (10, 200)] {
+            let took = longest(guards, &[vec![Busy; busy], vec![ForgedBusy; 8]].concat());
+            assert!(took < most_s * SECOND, "{guards:?}, {busy}: {took:?}");
+        }
+    }
+}

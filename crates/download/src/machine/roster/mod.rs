@@ -295,6 +295,7 @@ impl<'a> Roster<'a> {
             sealed_a_lie: false,
             uses_other_key: false,
             lacks_maps: false,
+            was_refused_by_datagram: false,
             was_streamed: false,
             is_polled_again: false,
             role,

@@ -215,6 +215,11 @@ impl Roster<'_> {
             && 2 * dead <= self.asked(Source::is_fallback)
     }
 
+    /// Whether a busy server may yet be asked again by datagram.
+    pub fn has_retries_left(&self) -> bool {
+        self.retries < MAX_RETRIES
+    }
+
     fn next_retry(&mut self) -> Option<SourceId> {
         // Once a witness has said that there is no list, busy servers aren't worth waiting for.
         let is_witnessed = self.asked(|it| it.is_witness() && it.is_absent()) > 0;
@@ -223,9 +228,9 @@ impl Roster<'_> {
             true => 0,
             false => MAX_RETRIES,
         };
-        let id = self
-            .least_recent(Source::has_refused)
-            .filter(|_| self.retries < most)?;
+        // Or the retries could all go to true refusals, and a forger of the rest would keep the list away.
+        let is_allowed = |it: &Source| self.retries < most || !is_witnessed && it.is_owed_stream();
+        let id = self.least_recent(|it| it.has_refused() && is_allowed(it))?;
         self.retries += 1;
         Some(id)
     }

@@ -25,6 +25,8 @@ pub(in crate::machine) struct Source {
     pub uses_other_key: bool,
     /// Whether it has sent a list's delta for a map's. Only its snapshot is then of use.
     pub lacks_maps: bool,
+    /// Whether it has been refused by datagram.
+    pub was_refused_by_datagram: bool,
     /// Whether it has been asked again on a stream, after a refusal by datagram.
     pub was_streamed: bool,
     /// Whether it lacked the list, and has been asked again. Its denial stands until it offers one.
@@ -107,6 +109,11 @@ impl Source {
 
     pub fn has_refused(&self) -> bool {
         self.state == SourceState::Busy
+    }
+
+    /// Whether its refusal may be the path's forgery, which only a stream would show.
+    pub fn is_owed_stream(&self) -> bool {
+        self.was_refused_by_datagram && !self.was_streamed
     }
 
     pub fn is_fallback(&self) -> bool {
