@@ -319,11 +319,15 @@ fn a_farewell_lasts_until_the_file_has_been_without_its_relay() {
     host.await_page("/health/a", 503, "");
     stays_out("a", &format!("{other}[relay.a]"));
     // A rename goes wrong, and is mended by another. First the name is no nickname, and then `dir` is forgotten.
-    for (name, status) in [("e-e", 503), ("f", 200)] {
-        host.rewrite(&format!("{other}[relay.{name}]"));
-        host.await_page(&format!("/health/{name}"), status, "");
-        stays_out("a", &format!("{other}[relay.a]"));
-    }
+    host.rewrite(&format!("{other}[relay.e-e]"));
+    host.await_page("/health/e-e", 503, "");
+    stays_out("a", &format!("{other}[relay.a]"));
+    host.rewrite(&format!("{other}[relay.f]"));
+    await_some("a new key", || {
+        host.path("host/f/identity.key").exists().then_some(())
+    });
+    host.await_page("/health/a", 404, "");
+    stays_out("a", &format!("{other}[relay.a]"));
     let left = host.await_entry("a", |_| true).profile;
     assert_eq!(farewell["revision"], left.revision);
 
