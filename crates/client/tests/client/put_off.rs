@@ -136,3 +136,17 @@ fn a_forged_refusal_is_tried_on_a_stream_however_long_others_have_put_the_client
         }
     }
 }
+
+#[test]
+fn servers_that_refuse_and_tell_of_no_line_are_no_crowd() {
+    let took = |seed| {
+        let mut net = net([Busy; 4], &[[Busy; 5].as_slice(), &[Down; 3]].concat());
+        (net.authorities, net.silent_authorities) = (Some(Honest), 3);
+        let run = net.warm(seed);
+        assert_eq!(run.report.outcome, Outcome::Current, "seed {seed}");
+        run.took
+    };
+    let longest = (0..200).map(took).max().unwrap();
+    // What they cost a client that never pauses.
+    assert!(longest < 40 * SECOND, "{longest:?}");
+}

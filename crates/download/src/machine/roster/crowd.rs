@@ -43,8 +43,10 @@ impl Roster<'_> {
 
     /// One busy server may merely be popular. In a crowd many are silent too, but liars mustn't make dead servers
     /// costly, so half of all that were asked must have said that they are busy.
+    ///
+    /// Servers that are starting refuse too, but tell of no line. Pauses for those would use up a phone's every waking.
     fn is_crowded(&self) -> bool {
         let count = self.count(|it| it.puts_off);
-        count > 1 && 2 * count >= self.count(Source::was_asked)
+        self.has_heard_line && count > 1 && 2 * count >= self.count(Source::was_asked)
     }
 }

@@ -1,0 +1,16 @@
+# Starting servers passed for a crowd
+
+A model that tested the client's [pauses in a crowd](../speed/a-client-that-is-put-off.md) wrote a case in which five fallbacks are starting, three are down and two authorities are silent, while phones wake for 25 s at a time.
+
+**Cause.** Any two refusals could make a crowd, and a server that is starting refuses too. The client then paused between its twelve retries, and for 10 s after each silent authority.
+
+**Fix.** There is no crowd until some server has told of a long line, in an offer or in a refusal on a stream. A server that is overloaded does, and one that is starting doesn't.
+
+In virtual time, with refusing guards, five refusing fallbacks, three dead ones and three silent authorities, the median of 40 orders fell from 57 s to 26, and the worst from 93 to 39. That is what a client with no pauses takes.
+Simulated crowds of three and ten times the links changed by under 3%.
+
+**What failed.** I first spared only the pauses after three silent authorities. That changed almost nothing, as the retries before them took most of the time.
+
+**What is left.** One false line brings the pauses back. A plain request's refusal tells of no line, so a client that has only stock web servers doesn't pause.
+
+**Test.** `servers_that_refuse_and_tell_of_no_line_are_no_crowd`.
