@@ -14,3 +14,5 @@ Simulated crowds of three and ten times the links changed by under 3%.
 **What is left.** One false line brings the pauses back. A plain request's refusal tells of no line, so a client that has only stock web servers doesn't pause.
 
 **Test.** `servers_that_refuse_and_tell_of_no_line_are_no_crowd`.
+
+Its script of real programs now passes: four of four phones have the list in their first waking, after 18 to 21 s.
