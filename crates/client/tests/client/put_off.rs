@@ -54,10 +54,10 @@ fn a_client_without_datagrams_slows_down_as_others_do() {
 }
 
 #[test]
-fn a_client_with_a_place_opens_few_streams_to_those_that_refuse() {
+fn a_client_with_a_place_opens_one_stream_to_each_that_refuses() {
     let run = net([Lined(15 * SECOND), Busy, Busy, Busy], &[Busy; 3]).warm(0);
     let streams = run.report.requests as usize - run.datagrams;
-    assert!(streams <= 2, "{streams}");
+    assert_eq!(streams, 6);
 }
 
 #[test]
@@ -128,9 +128,12 @@ fn servers_that_connect_and_say_nothing_get_no_more_padding() {
 
 #[test]
 fn a_forged_refusal_is_tried_on_a_stream_however_long_others_have_put_the_client_off() {
-    for guards in [[LIAR, Busy, Busy, ForgedBusy], [Busy; 4]] {
+    for (guards, limits_s) in [
+        ([LIAR, Busy, Busy, ForgedBusy], [8; 3]),
+        ([Busy; 4], [20, 30, 110]),
+    ] {
         // With ten true refusals among them, the retries run out first.
-        for (busy, most_s) in [(0, 20), (4, 50), (10, 200)] {
+        for (busy, most_s) in [0, 4, 10].into_iter().zip(limits_s) {
             let took = longest(guards, &[vec![Busy; busy], vec![ForgedBusy; 8]].concat());
             assert!(took < most_s * SECOND, "{guards:?}, {busy}: {took:?}");
         }

@@ -215,11 +215,6 @@ impl Roster<'_> {
             && 2 * dead <= self.asked(Source::is_fallback)
     }
 
-    /// Whether a busy server may yet be asked again by datagram.
-    pub fn has_retries_left(&self) -> bool {
-        self.retries < MAX_RETRIES
-    }
-
     fn next_retry(&mut self) -> Option<SourceId> {
         // Once a witness has said that there is no list, busy servers aren't worth waiting for.
         let is_witnessed = self.asked(|it| it.is_witness() && it.is_absent()) > 0;
