@@ -443,8 +443,7 @@ fn an_overload_of_streams_does_not_multiply_its_connections() {
 #[test]
 #[ignore = "long"]
 fn all_are_served_when_clients_come_at_three_times_what_the_links_carry() {
-    let scenario = include_str!("../../../scenarios/herd/three-times-the-links.toml");
-    let report = report(scenario, &["--seed", "1", "--shrink", "6"]);
+    let report = overfull_links("6", &[]);
     assert_eq!(warm(&report, 0, "unfinished"), 0.0, "{report}");
     let floors = warm(&report, 0, "p99") / warm(&report, 0, "floor");
     assert!(floors < 1.6, "{floors} floors");
@@ -573,6 +572,53 @@ fn caches_with_a_tenth_of_a_core_serve_nine_tenths_of_a_crowd() {
 #[ignore = "long"]
 fn nobody_gives_up_in_a_lasting_overload() {
     assert_eq!(give_up_in_a_lasting_overload(1.0), 0.0, "some gave up");
+}
+
+/// The report on `three-times-the-links`, shrunk this many times and with these keys set.
+fn overfull_links(shrink: &str, keys: &[&str]) -> Value {
+    let scenario = include_str!("../../../scenarios/herd/three-times-the-links.toml");
+    let mut options = vec!["--seed", "1", "--shrink", shrink];
+    options.extend(keys.iter().flat_map(|key| ["--set", key]));
+    report(scenario, &options)
+}
+
+#[test]
+#[should_panic(expected = "some had no list")]
+#[ignore = "long"]
+fn a_crowd_without_datagrams_is_served_at_three_times_what_the_links_carry() {
+    let report = overfull_links("24", &["clients.datagrams_blocked=1"]);
+    assert_eq!(warm(&report, 0, "unfinished"), 0.0, "some had no list");
+}
+
+#[test]
+#[should_panic(expected = "some had no list")]
+#[ignore = "long"]
+fn all_are_served_when_clients_come_at_ten_times_what_the_links_carry() {
+    let keys = [
+        "clients.count=180000",
+        "clients.window='8s'",
+        "clients.patience_periods=2.3",
+    ];
+    let report = overfull_links("60", &keys);
+    let floor_s = warm(&report, 0, "floor");
+    assert!(2.0 * floor_s < 2.3 * 60.0, "too impatient for {floor_s} s");
+    assert_eq!(warm(&report, 0, "unfinished"), 0.0, "some had no list");
+}
+
+#[test]
+#[should_panic(expected = "the crowd was served slowly")]
+#[ignore = "long"]
+fn caches_with_a_sixteenth_of_a_core_serve_a_crowd_in_twice_the_floor() {
+    let scenario = include_str!("../../../scenarios/herd/lasting-overload.toml");
+    let options = [
+        ["--seed", "1"],
+        ["--shrink", "12"],
+        ["--set", "caches.cpu=0.0625"],
+        ["--set", "clients.patience_periods=1"],
+    ];
+    let report = report(scenario, options.as_flattened());
+    let floors = warm(&report, 0, "p99") / warm(&report, 0, "floor");
+    assert!(floors < 2.0, "the crowd was served slowly: {floors} floors");
 }
 
 #[test]

@@ -153,3 +153,12 @@ fn servers_that_refuse_and_tell_of_no_line_are_no_crowd() {
     // What they cost a client that never pauses.
     assert!(longest < 40 * SECOND, "{longest:?}");
 }
+
+#[test]
+#[should_panic(expected = "the liars held the client")]
+#[ignore = "long"]
+fn false_places_beside_many_refusals_hold_no_client_for_long() {
+    let took = longest([LIAR; 4], &[vec![Busy; 7], vec![Honest]].concat());
+    // Twice what they cost a client that never pauses.
+    assert!(took < 20 * SECOND, "the liars held the client: {took:?}");
+}
