@@ -32,6 +32,10 @@ enum Conduct {
     Lulling,
     /// Denies the list for ever, and answers every watch with a call.
     Calling,
+    /// Calls just ahead of the others, and then denies the list.
+    Misleading,
+    /// Calls just ahead of the others, and then goes silent.
+    Vanishing,
     /// Goes silent a second before the list comes.
     Dying,
     /// Gives a place in a line of this many seconds, whose turn never comes.
@@ -116,7 +120,8 @@ impl Socket {
             _ => {}
         }
         let now = Instant::now();
-        let has_list = now >= servers.published && !matches!(conduct, Lulling | Calling);
+        let has_list =
+            now >= servers.published && !matches!(conduct, Lulling | Calling | Misleading);
         // Its address may have changed since, unless a call has just come.
         assert!(
             now < self.opened + 11 * SECOND
@@ -128,6 +133,7 @@ impl Socket {
             servers.repeated.lock().unwrap().insert(*question);
         }
         match incoming {
+            _ if conduct == Vanishing && now >= servers.published => {}
             _ if conduct == Dying && now + SECOND >= servers.published => {}
             Some(
                 Incoming::Question {
@@ -150,6 +156,7 @@ impl Socket {
                     _ if has_list || conduct == Calling => return self.reply(now, call),
                     _ if servers.published - now > ROUTERS_MEMORY => {}
                     Honest => self.reply(servers.published, call),
+                    Misleading | Vanishing => self.reply(servers.published - ROUND_TRIP / 2, call),
                     Restarting if now + 26 * SECOND > servers.published => {
                         self.reply(servers.published, call)
                     }
@@ -370,6 +377,17 @@ async fn swamped_fallbacks_keep_no_client_from_its_guards() {
     }
     // Calls are heard while the fallbacks are awaited.
     assert!(delays.iter().all(|it| *it < SECOND), "{delays:?}");
+}
+
+/// The call has ended the other watches, and the download that waits for the fallbacks goes on.
+#[tokio::test(start_paused = true)]
+async fn a_call_that_comes_to_nothing_during_a_download_leads_to_the_other_guards() {
+    let mut delays = Vec::new();
+    for caller in [Misleading, Vanishing] {
+        let guards = [caller, Honest, Honest, Honest];
+        delays.push(wait_beside(guards, Swamped(20), 4).await.delay);
+    }
+    assert!(delays.iter().all(|it| *it < 3 * SECOND / 2), "{delays:?}");
 }
 
 #[tokio::test(start_paused = true)]

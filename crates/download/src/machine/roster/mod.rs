@@ -260,6 +260,7 @@ impl<'a> Roster<'a> {
 
     pub fn mark_asked(&mut self, id: SourceId, now: Duration) -> SourceId {
         (self[id].state, self[id].asked_at) = (SourceState::Asked, Some(now));
+        self[id].is_outdated = false;
         id
     }
 
@@ -301,6 +302,7 @@ impl<'a> Roster<'a> {
             was_refused_by_datagram: false,
             was_streamed: false,
             is_polled_again: false,
+            is_outdated: false,
             role,
             asked_at,
         });

@@ -100,9 +100,24 @@ impl Roster<'_> {
     pub fn handle_call(&mut self, guard: &Endpoint, now: Duration) -> Option<SourceId> {
         self.denials_needed = self.denials_needed.max(DENIALS_AFTER_A_CALL);
         self.unseen_guards.retain(|it| it != guard);
+        for source in self.sources.iter_mut().filter(|it| it.is_guard) {
+            source.is_outdated = true;
+        }
         let id = self.add_known(guard, true);
         self[id].is_polled_again |= self[id].is_absent();
         (self[id].is_absent() || !self[id].was_asked()).then(|| self.mark_asked(id, now))
+    }
+
+    /// The next guard whose denial is of a question from before the last call.
+    pub fn next_outdated(&mut self, now: Duration) -> Option<SourceId> {
+        let id = self.least_recent(|it| it.is_outdated && it.is_absent())?;
+        self[id].is_polled_again = true;
+        Some(self.mark_asked(id, now))
+    }
+
+    /// Whether a call has come since some guard that lacked the list was asked.
+    pub fn has_outdated(&self) -> bool {
+        self.find(|it| it.is_outdated && it.is_absent()).is_some()
     }
 
     /// Whether a guard is yet to be asked. A few denials spare the rest, but not beside a guard that did anything else.

@@ -31,6 +31,8 @@ pub(in crate::machine) struct Source {
     pub was_streamed: bool,
     /// Whether it lacked the list, and has been asked again. Its denial stands until it offers one.
     pub(super) is_polled_again: bool,
+    /// Whether it is a guard, and any has called since it was last asked.
+    pub(super) is_outdated: bool,
     pub(super) role: Role,
     pub(super) asked_at: Option<Duration>,
 }
