@@ -3,15 +3,15 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use lanternway_format::PublicKey;
-use lanternway_net::seal::{Agreement, Repeats, SealError};
+use lanternway_net::seal::{Agreement, SealError};
 use lanternway_net::{Connecting, Datagrams, Endpoint, Nat64, Opening, Stream, Tcp, Transport};
 
 use crate::clients::PathShape;
 use crate::own_line::{Blocked, OwnLine};
+use crate::questions::Turns;
 use crate::{link, sim};
 
 /// What a name server behind NAT64 gives for `ipv4only.arpa`, under the well-known prefix.
@@ -36,8 +36,8 @@ pub enum Medium {
 pub(crate) struct Path {
     medium: Medium,
     from: Option<Ipv4Addr>,
-    /// A light client's shared questions, and how many of them it has asked.
-    light: Option<(Arc<Repeats>, Arc<AtomicU32>)>,
+    /// A light client's shared questions.
+    light: Option<Arc<Turns>>,
     answers_handshakes: bool,
     /// If it has only IPv6: what it knows of the translator, and how long its name server takes.
     only_ipv6: Option<(Arc<Nat64>, Duration)>,
@@ -72,9 +72,9 @@ impl Medium {
 }
 
 impl Path {
-    /// The path of a light client, which takes its questions from `repeats`.
-    pub fn light(self, repeats: Arc<Repeats>) -> Self {
-        let light = Some((repeats, Arc::default()));
+    /// The path of a light client, which takes its questions from `turns`.
+    pub fn light(self, turns: Turns) -> Self {
+        let light = Some(turns.into());
         Self { light, ..self }
     }
 
@@ -93,7 +93,7 @@ impl Path {
 
     /// How many key agreements a real client would have made in its place.
     pub fn agreements_skipped(&self) -> u32 {
-        (self.light.as_ref()).map_or(0, |(_, asked)| asked.load(Relaxed))
+        (self.light.as_ref()).map_or(0, |it| it.count())
     }
 
     fn own(&self) -> Option<IpAddr> {
@@ -230,10 +230,9 @@ impl Transport for Path {
         if let Medium::Simulated(network) = &self.medium {
             return Ok(network.agree(server));
         }
-        let Some((repeats, asked)) = &self.light else {
-            return Agreement::new(server);
-        };
-        asked.fetch_add(1, Relaxed);
-        repeats.clone().dangerously_agree(*server)
+        match &self.light {
+            Some(turns) => turns.agree(server),
+            None => Agreement::new(server),
+        }
     }
 }
