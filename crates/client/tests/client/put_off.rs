@@ -155,6 +155,12 @@ fn servers_that_refuse_and_tell_of_no_line_are_no_crowd() {
 }
 
 #[test]
+fn refusals_make_no_crowd_of_a_few_false_lines() {
+    let took = longest([LIAR; 4], &[vec![Busy; 7], vec![Honest]].concat());
+    assert!(took < 25 * SECOND, "{took:?}");
+}
+
+#[test]
 #[should_panic(expected = "the liars held the client")]
 #[ignore = "long"]
 fn false_places_beside_many_refusals_hold_no_client_for_long() {

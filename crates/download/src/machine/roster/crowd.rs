@@ -42,11 +42,11 @@ impl Roster<'_> {
     }
 
     /// One busy server may merely be popular. In a crowd many are silent too, but liars mustn't make dead servers
-    /// costly, so half of all that were asked must have said that they are busy.
+    /// costly, so half of all that were asked must have told of a line.
     ///
-    /// Servers that are starting refuse too, but tell of no line. Pauses for those would use up a phone's every waking.
+    /// Servers that are starting refuse too, but tell of none. Pauses for those would use up a phone's every waking.
     fn is_crowded(&self) -> bool {
-        let count = self.count(|it| it.puts_off);
-        self.has_heard_line && count > 1 && 2 * count >= self.count(Source::was_asked)
+        let count = self.count(|it| it.puts_off && it.told_long_line);
+        count > 1 && 2 * count >= self.count(Source::was_asked)
     }
 }

@@ -61,8 +61,6 @@ pub(super) struct Roster<'a> {
     pub was_denied: bool,
     /// Whether a crowded witness may yet serve the client, so that no further authority is asked.
     pub awaits_witness: bool,
-    /// Whether any server has told of a long line, in an offer or in a refusal.
-    pub has_heard_line: bool,
     last_was_hint_or_retry: bool,
     retries: u32,
     /// When the search last went on to another source. Polls and calls keep their own time.
@@ -109,7 +107,6 @@ impl<'a> Roster<'a> {
             },
             was_denied,
             awaits_witness: false,
-            has_heard_line: false,
             last_was_hint_or_retry: false,
             retries: 0,
             last_sought: Duration::ZERO,
@@ -294,6 +291,7 @@ impl<'a> Roster<'a> {
             is_guard,
             had_line: false,
             puts_off: false,
+            told_long_line: false,
             streamed_at: Duration::ZERO,
             has_erred: false,
             sealed_a_lie: false,

@@ -15,6 +15,8 @@ pub(in crate::machine) struct Source {
     pub had_line: bool,
     /// Whether its last word was a refusal, or a long line that it has not been seen to break.
     pub puts_off: bool,
+    /// Whether it has told of a long line, in an offer or in a refusal.
+    pub told_long_line: bool,
     /// When it was last asked on a stream.
     pub streamed_at: Duration,
     /// Whether it has failed in a way that no overload explains.
