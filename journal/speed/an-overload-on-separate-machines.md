@@ -15,3 +15,52 @@ Both runs had the code from before this work, on 23 hosts, and took 17 core-hour
 - **Seven generators on a host were punctual** in a calm herd and a late list, at 0.011 s. Waits were 0.74 s warm and 2.9 s cold, and the late list took 4.5 s, with a tail wholly of clients without datagrams. One authority's records weren't collected, so the checker couldn't pass that run.
 
 So the whole run has seven generators on a host, and only one machine shows the old code's collapse.
+
+## The whole network
+
+There were 256 virtual AMD EPYC hosts: nine authorities and ten hosts of relays with two cores, 100 of caches with four, and 137 of clients with eight. Tunnels on their own cores joined them, with packets of 1,500 bytes. Round trips were emulated: 100 ms among servers, and four distances for clients.
+All clients of a host shared its address. The three runs took 525 core-hours, and the checker passed each. Hypervisors withheld 7 to 12% of the caches' and clients' time, and up to 31% of the authorities'. Each figure is from one run.
+
+| Scenario | Commit, seed | Load |
+|---|---|---|
+| `stand-in-late` | ba5f3ff6, 9202 | 2,000,000 clients in 10 s at 400 caches of 50 Mbit/s. That is half the usual rate on half the usual links, since the tunnels carry no more. Then a late list for 500,000 |
+| `grown-tenth-late` | ba5f3ff6, 9203 | A late list at 50,000 relays, for 300,000 clients of maps, with 0.5% loss |
+| `stand-in-overload` | 67c97f9b, 9201 | 2,000,000 clients at 0.8, 3.3 and 10 times the links. Each host of four caches was held to 13.4 Mbit/s, and each authority to 20 |
+
+The columns and the limits are [as before](where-the-time-goes.md#the-table). Times are seconds. What the waiting was for is inferred from the order of events.
+
+| Phase | Limit | Half | 90% | 99% | Last | Computing | Sending | Disk | Waiting, and for what | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| **Calm** | | | | | | | | | | |
+| An upload's receipt | 0.2 | 0.70 | 0.77 | 0.84 | 0.86 | | | | Not sampled apart | |
+| The list decided | 0.2 | 0.46 | 0.47 | | 0.47 | 25% | 6% | 3% | 75%, for peers | No tail |
+| Served by the caches | 0.3 | 0.80 | 0.85 | 0.93 | 0.98 | 28% | 4% | 3% | 71%, for the list | A slower machine: 45% of its time was stolen |
+| A warm client | 0.26 | 0.19 | 0.27 | **0.53** | 3.5 | 12% | 87% | 0% | 13%, for the wave to begin | Their first guard was slow or busy, and they asked a second |
+| A cold client | 1.12 | 1.57 | 2.34 | **2.78** | 5.2 | 12% | 88% | 0% | 12%, the same | The links were full. They had no faults |
+| **A late list, from its publication** | | | | | | | | | | |
+| At 8,000 relays | 0.5 | 1.1 | 1.8 | **5.0** | 9.0 | 14% | 5% | 0% | 86%, for the list | 4% of those with datagrams came in a bunch, 4 s after the rest |
+| At 50,000 relays | 0.9 | 1.9 | 2.6 | **7.3** | 12.7 | 15% | 6% | 0% | 85%, for the list | The same for 2%, after 5 s |
+| **Thin links** | | | | | | | | | | |
+| At 0.8 times their capacity | 0.26 | 0.19 | 0.53 | **1.25** | 2.9 | 5% | 80% | 0% | 20% | They had no datagrams |
+| At 3.3 times (void) | 20 | 20 | | **Never** | | 6% | 55% | 0% | 45%, idle after 40 s | 10.3% had no list after a minute |
+| At ten times (void) | 31 | 26 | | **Never** | | 6% | 60% | 0% | 40%, the same | 14.3% had none |
+| The round beside that crowd, until caches served | 0.3 | 6.1 | 6.3 | 10.2 | 11.4 | 9% | 27% | 1% | 70%, for the list | All nine authorities' machines and links were full |
+
+The overloads are void by the lab's rule, since generators were 7 s late at p99. A late generator lets its clients' timers run out, so this may have added to the load, and not only to the waits.
+
+| Thousands of clients served a second | 0 s | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 40 | 45 | 50 | 55 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| At 0.8 times | 38 | 39 | 40 | 39 | 39 | 40 | 39 | 39 | 40 | 39 | 2 | |
+| At 3.3 times | 46 | 33 | 45 | 37 | 38 | 46 | 47 | 43 | 6 | 2 | 3 | 4 |
+| At ten times | 26 | 49 | 37 | 27 | 32 | 42 | 45 | 45 | 22 | 3 | 4 | 4 |
+
+## What it says
+
+**The calm herd is within 2.1 and 2.5 times its limits,** in the first run of 2,000,000 that wasn't void. The links are full, and the caches use an eighth of a core.
+
+**Goodput doesn't collapse, but not everyone finishes.** For 40 s the caches served 42,000 a second at 3.3 times, and 38,000 at ten. Then they stood nearly idle, while over 200,000 clients still waited and the authorities were jammed.
+A place lapses after 40 s, and I suppose that those clients then wait for the authorities, and don't go back to their guards. The simulated crowds without datagrams end in the same way. That is the next thing to mend: a client that has run out of caches should ask them again before it waits for an authority.
+
+**The authorities are the weak point.** They answer every handshake, so that no upload is dropped, and the crowd took all their machines' time, mostly in the kernel and the tunnel. The next list was still on time, with 7.5 s to spare in place of 14. But receipts took up to 72 s, and 167 uploads failed at first.
+
+**A late list's first deltas no longer cost seconds.** At 50,000 relays they were ready 0.14 s after the list came at half of the caches, and 0.87 s at the last. Clients without datagrams, which used to be the tail, had the list after 2.1 and 3.0 s at p99.
