@@ -310,6 +310,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Requests faulted their pages in](speed/requests-faulted-their-pages-in.md).
 - [The last block in a long line](speed/the-last-block-in-a-long-line.md).
 - [A watch lasts a term, and is then replaced](speed/watches-that-last.md).
+- [Resetting abandoned streams](speed/resetting-abandoned-streams.md).
 
 ## Bugs
 
@@ -1323,3 +1324,9 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [Does a crowd make an authority serve late?](bugs/crowds-and-late-authorities.md)
 - [Only agents that had the family key left its trace](bugs/only-agents-with-the-key-left-its-trace.md).
 - [Watches ended when an outage crossed a second top](bugs/watches-ended-at-an-outages-second-top.md).
+- [A busy cache dropped probes](bugs/a-busy-cache-dropped-probes.md).
+- [A call that came to nothing cost a whole poll](bugs/a-call-that-came-to-nothing-cost-a-poll.md).
+- [A watch on a new socket was never sent](bugs/a-new-watch-was-never-sent.md).
+- [An IP option skipped the door's lot](bugs/an-ip-option-skipped-the-doors-lot.md).
+- [Forged refusals kept the list away](bugs/forged-refusals-kept-the-list-away.md).
+- [Starting servers passed for a crowd](bugs/starting-servers-passed-for-a-crowd.md).

@@ -64,3 +64,30 @@ A place lapses after 40 s, and I suppose that those clients then wait for the au
 **The authorities are the weak point.** They answer every handshake, so that no upload is dropped, and the crowd took all their machines' time, mostly in the kernel and the tunnel. The next list was still on time, with 7.5 s to spare in place of 14. But receipts took up to 72 s, and 167 uploads failed at first.
 
 **A late list's first deltas no longer cost seconds.** At 50,000 relays they were ready 0.14 s after the list came at half of the caches, and 0.87 s at the last. Clients without datagrams, which used to be the tail, had the list after 2.1 and 3.0 s at p99.
+
+## The late list again
+
+I took the bunch for [the client's pauses](a-client-that-is-put-off.md), since it came a fifth of the wait later in both runs. That was a wrong guess. It came one poll later, and had [two causes](../bugs/a-call-that-came-to-nothing-cost-a-poll.md), the larger of them in the lab's light clients. So the two late rows above overstate what real clients would have waited.
+
+Only separate hosts had shown it, so `grown-tenth-late` ran once more, with the product of 25e234e6 and seed 9204. It had half as many hosts of clients, 187 hosts in all, and took 133 core-hours. The checker passed, and the run wasn't void, but hypervisors withheld 18% of the caches' time.
+
+| Phase | Limit | Half | 90% | 99% | Last | Computing | Sending | Disk | Waiting, and for what | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| From publication until a cache serves | 0.05 | 0.6 | 0.8 | 1.5 | 2.0 | 42% | 3% | 0% | 58%, for the list | A slower machine: 66% of its time was stolen |
+| Until a client uses it | 0.9 | 2.2 | 2.8 | **4.7** | 7.8 | 17% | 6% | 0% | 83%, for the list | Not traced. 98% of the last hundredth had datagrams, on all kinds of line |
+
+The bunch is gone, and the target of 3 s is missed. A tail of 2% takes over 3.3 s. Lost packets are the likeliest cause, since a reply of six datagrams loses one in 3% of cases at this loss, but that wasn't tested.
+The median is 2.4 times the limit. The list needs 0.6 s to reach a cache, and the rest is calls, questions and replies, which were not timed apart.
+
+## Old against new, on one machine
+
+The two builds ran in turn on real sockets and 32 idle cores, on three fresh seeds, and no run was void. The first three rows compare 1be43fd6 with 8b1c35a1, and the last f84debaa, which is release 0.5.1, with 25e234e6.
+
+| Load | Old | New | Floor |
+|---|---|---|---|
+| 3.3 times the links: of 45,000, without a list after a minute | 26,777; 25,585; 26,829 | None, with p99s of 31.4, 30.3, 31.1 s | 26.3, 24.6, 26.4 s |
+| A sixteenth of a core: of 15,000, without a list after 10 s | 12,388; 12,782; 12,428 | 4,924; 4,652; 4,476 | 6.4 to 7.0 s |
+| `default --shrink 2`: cold p99. Warm was 0.70 to 0.72 s in both | 1.71, 1.66, 1.87 s | 1.63, 1.55, 1.73 s | 0.76 s |
+| The same on simple paths. Warm was 0.5 s in both | 1.54, 1.34, 1.58 s | 1.79, 1.52, 1.74 s | |
+
+So a cold start on simple paths is still 10 to 17% slower than in 0.5.1 at p99, though its median is 6 to 9% faster.

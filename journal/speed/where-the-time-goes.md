@@ -1,5 +1,7 @@
 # Where the time goes
 
+[A later run](an-overload-on-separate-machines.md) has the same table with an overload, and after the work on late lists.
+
 ## The questions, written before machines were borrowed
 
 The first is [that of the grown network's tenth](the-whole-network.md#the-question-for-separate-machines).
