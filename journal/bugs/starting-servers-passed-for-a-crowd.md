@@ -14,7 +14,7 @@ Simulated crowds of three and ten times the links changed by under 3%.
 **A second fix.** Another model then showed that one false line brought the pauses back: two such fallbacks among six starting ones held a cold client for 85 s, where 0.6 took 16 to 23. Now only servers that have themselves told of a line count towards a crowd. That case takes 24 s on real processes, beside 21 for 0.6, and four lying guards beside seven refusals take 20.5 s in place of 66, in virtual time (`refusals_make_no_crowd_of_a_few_false_lines`).
 Simulated, `three-times-the-links --shrink 6` took 35.5 and 35.1 s on seeds 61 and 62, where it had taken 35.5 and 35.9. With half lacking datagrams, 50.9 s became 52.2, and one client of 15,000 was left.
 
-**What is left.** If most servers that a client asks claim false lines, it still pauses. Five such fallbacks of eight cost 115 s before the second fix, and that wasn't run again. A plain request's refusal tells of no line, so a client that has only stock web servers doesn't pause.
+**What is left.** If most servers that a client asks claim false lines, it still pauses. Five such fallbacks of eight cost 77 s on real processes, where they cost 115 s before the second fix, and 14 s in 0.6. The pauses were kept, since an honest overload takes 1.2 floors with them and 1.4 without, and nothing tells it from so many liars. A plain request's refusal tells of no line, so a client that has only stock web servers doesn't pause.
 
 **Test.** `servers_that_refuse_and_tell_of_no_line_are_no_crowd`.
 
