@@ -1330,3 +1330,4 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [An IP option skipped the door's lot](bugs/an-ip-option-skipped-the-doors-lot.md).
 - [Forged refusals kept the list away](bugs/forged-refusals-kept-the-list-away.md).
 - [Starting servers passed for a crowd](bugs/starting-servers-passed-for-a-crowd.md).
+- [A set of addresses made a tight round late](bugs/a-set-of-addresses-made-a-round-late.md).

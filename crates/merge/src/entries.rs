@@ -35,7 +35,8 @@ pub(crate) fn merge<'a>(
     let revisions = Revisions::of(version, uploads.iter().copied());
     let mut uploads = winners(old, uploads);
     body.retired = retired::merge(version, old, body, &mut uploads);
-    let arrivals = hits::Arrivals::of(version, old, uploads.values().map(|it| it.profile()));
+    let profiles = uploads.values().map(|it| it.profile());
+    let arrivals = hits::Arrivals::of(version, old, ballots, profiles);
     let mut merger = Merger {
         version,
         rules: &rules,

@@ -60,8 +60,13 @@ impl Arrivals {
     pub fn of<'a>(
         version: Version,
         old: &Body,
+        ballots: &[Ballot<'_>],
         uploads: impl Iterator<Item = &'a Profile>,
     ) -> Self {
+        // Most lists have no hit, and a round with thousands of uploads has no time to spare.
+        let may_have_hits = old.all_sanctioned().next().is_some()
+            || (old.entries.iter()).any(|it| it.hits().next().is_some())
+            || (ballots.iter()).any(|it| it.vote.listed.iter().any(|it| it.is_hit));
         let new_addresses = |profile: &Profile| {
             let before = old.entry(&profile.identity);
             // One that returns to where it was hit is a neighbour.
@@ -78,7 +83,10 @@ impl Arrivals {
         };
         // No list of bad exits can mean a cache.
         let relays = uploads.filter(|it| (it.role, it.standing) == (Role::Relay, Standing::Active));
-        Self((version >= Version::V8).then(|| relays.flat_map(new_addresses).collect()))
+        Self(
+            (version >= Version::V8 && may_have_hits)
+                .then(|| relays.flat_map(new_addresses).collect()),
+        )
     }
 
     /// Notes the tenants in the hits of this merged entry. An address has none while the entry itself runs there, and
