@@ -1331,4 +1331,4 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [Forged refusals kept the list away](bugs/forged-refusals-kept-the-list-away.md).
 - [Starting servers passed for a crowd](bugs/starting-servers-passed-for-a-crowd.md).
 - [A set of addresses made a tight round late](bugs/a-set-of-addresses-made-a-round-late.md).
-- [A fetch under Wine sometimes crashes as it exits](bugs/a-fetch-under-wine-crashes-as-it-exits.md).
+- [A fetch under Wine sometimes crashed as it exited](bugs/a-fetch-under-wine-crashes-as-it-exits.md).
