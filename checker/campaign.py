@@ -19,6 +19,8 @@ from stalls import watch
 ROOT = Path(__file__).resolve().parents[1]
 TOTALS = {
     "periods due": ["on-time: periods due"],
+    "lists that a proven wait cost": ["on-time: missed for a reboot", "on-time: missed for a lost disk"],
+    "lists that one delayed": ["on-time: late for a reboot", "on-time: late for a lost disk"],
     "receipts": ["uploads: receipts judged"],
     "refreshes": ["exact-bytes: refreshes by delta", "exact-bytes: refreshes by snapshot"],
 }

@@ -44,7 +44,11 @@ class Availability:
         self._network = history.network
         self._needed_bits_per_second = 8000 * ROUND_BYTES_PER_ENTRY * max(entries, 1) / self._network.round_ms
         self._votes: dict[str, list[Vote]] = defaultdict(list)
+        # A vote that is sent again from the journal doesn't show that a loss is over.
+        self._first_votes: dict[str, list[Vote]] = defaultdict(list)
         for vote in history.all(Vote):
+            if all(it.period != vote.period for it in self._votes[vote.node]):
+                self._first_votes[vote.node].append(vote)
             self._votes[vote.node].append(vote)
         self._forgetful_starts = [
             start for start in history.all(Started) if start.journal == "lost" or start.disk in ("old", "empty")
@@ -54,8 +58,11 @@ class Availability:
             raise HistoryError(f"can't tell what these faults excuse: {sorted(unknown)}")
         self._losses = self._find_losses()
 
-    def connected(self, period: int, start_ms: int, end_ms: int) -> set[str]:
-        """Those in some quorum of honest authorities that were up and fully linked all this time."""
+    def connected(self, period: int, start_ms: int, end_ms: int, excuse_waits: bool = True) -> set[str]:
+        """Those in some quorum of honest authorities that were up and fully linked all this time.
+
+        One that sits out or is lost counts as down, unless `excuse_waits` is false.
+        """
         faults = {
             name: self._history.faults(name, start_ms, end_ms) for name in self._history.honest_authorities
         }
@@ -64,8 +71,7 @@ class Availability:
             name
             for name, own in faults.items()
             if not any(map(self._is_down, own))
-            and not self._sits_out(name, period, end_ms)
-            and not self._is_lost(name, period, start_ms, end_ms)
+            and not (excuse_waits and self.wait_of(name, period, start_ms, end_ms))
             and self._is_seated(name, period, start_ms, end_ms)
         ]
         broken = [
@@ -75,6 +81,12 @@ class Availability:
             or max(clocks[a] + clocks[b]) - min(clocks[a] + clocks[b]) > self._network.skew_ms
         ]
         return {name for name in up if is_in_a_quorum(name, set(up), broken, self._network.quorum)}
+
+    def wait_of(self, name: str, period: int, start_ms: int, end_ms: int) -> str | None:
+        """Why an authority that is up may still be silent."""
+        if self._is_lost(name, period, start_ms, end_ms):
+            return "a lost disk"
+        return "a reboot" if self._sits_out(name, period, end_ms) else None
 
     def heals(self, start_ms: int, end_ms: int) -> list[int]:
         """The moments at which a fault or a loss ended."""
@@ -107,7 +119,9 @@ class Availability:
         """A vote shows that a loss was over at the start only if it came as soon as any other may."""
         last_ms = start_ms + LATEST_VOTE_SKEWS * self._network.skew_ms
         prompt = (
-            vote.time_ms for vote in self._votes[name] if vote.period == period and vote.time_ms <= last_ms
+            vote.time_ms
+            for vote in self._first_votes[name]
+            if vote.period == period and vote.time_ms <= last_ms
         )
         voted_ms = max(prompt, default=0)
         return any(
@@ -123,7 +137,11 @@ class Availability:
             (f.node, max(f.time_ms, starts.get(f.node, 0))) for f in history.all(Fault) if f.kind == "take-over"
         ]
         losses = [
-            Loss(node, ms, min((it.time_ms for it in self._votes[node] if it.time_ms > ms), default=math.inf))
+            Loss(
+                node,
+                ms,
+                min((it.time_ms for it in self._first_votes[node] if it.time_ms > ms), default=math.inf),
+            )
             for node, ms in times
             if node in history.honest_authorities
         ]

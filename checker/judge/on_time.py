@@ -19,6 +19,7 @@ def check(history: History, catalogue: Catalogue, availability: Availability) ->
         connected = availability.connected(period, network.cut_ms(period), deadline_ms)
         if not connected:
             finding.count("not due, published" if period in published else "not due, missed")
+            count_excused(finding, history, catalogue, availability, period)
             continue
         finding.count("periods due")
         finding.count("with a bare quorum", len(connected) == network.quorum)
@@ -28,6 +29,24 @@ def check(history: History, catalogue: Catalogue, availability: Availability) ->
         if history.is_honest(answer.node):
             check_in_use(finding, history, catalogue, answer)
     return finding
+
+
+def count_excused(
+    finding: Finding, history: History, catalogue: Catalogue, availability: Availability, period: int
+) -> None:
+    """Counts a list that only a proven wait excuses, so that those waits can't grow unseen."""
+    cut_ms, deadline_ms = history.network.cut_ms(period), history.network.deadline_ms(period)
+    running = availability.connected(period, cut_ms, deadline_ms, excuse_waits=False)
+    if not running:
+        return
+    # A lost disk is named first, since its wait is the longer.
+    cause = min(wait for name in running if (wait := availability.wait_of(name, period, cut_ms, deadline_ms)))
+    served = sorted(ms for name in running if (ms := catalogue.first_served_ms(name, period)) is not None)
+    if len(served) < history.network.quorum:
+        finding.count(f"missed for {cause}")
+    elif (late_ms := served[history.network.quorum - 1] - deadline_ms) > 0:
+        finding.count(f"late for {cause}")
+        finding.count(f"ms late for {cause}", late_ms)
 
 
 def lateness(catalogue: Catalogue, nodes: set[str], period: int, due_ms: int) -> str:

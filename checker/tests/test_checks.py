@@ -202,6 +202,35 @@ def test_one_that_waited_for_a_sixth_peer_counts_from_its_vote(
     assert run.failures() == failures
 
 
+def test_a_vote_that_is_sent_again_from_the_journal_ends_no_loss(run: Sample) -> None:
+    run.unpublish(4)
+    run.fault(NAMES[6:], "silence", run.cut(4) - 31_000, run.cut(5))
+    run.restart(NAMES[:1], run.cut(4) + 2000, "kept", "empty")
+    run.add(run.cut(4) + 2500, NAMES[0], "vote", period=4)
+    assert run.failures() == set()
+    run.remove(event="vote", node=NAMES[0], period=4)
+    run.add(run.cut(4) + 2500, NAMES[0], "vote", period=4)
+    assert run.failures() == {"recovery"}
+
+
+@pytest.mark.parametrize(("disk", "cause"), [("kept", "a reboot"), ("empty", "a lost disk")])
+def test_lists_that_a_proven_wait_excuses_are_counted_apart(run: Sample, disk: str, cause: str) -> None:
+    def excused() -> dict[str, int]:
+        return {what: count for what, count in run.judge()["on-time"].counts.items() if " for " in what}
+
+    run.fault(NAMES[6:], "silence", run.cut(4) - 31_000, run.cut(5))
+    run.restart(NAMES[:1], run.cut(4) - 1000, "lost", disk)
+    run.remove(event="vote", node=NAMES[0], period=4)
+    assert excused() == {}
+    for served in run.find(event="served", period=4):
+        served["time_ms"] = run.cut(4) + 17_000
+    assert excused() == {f"late for {cause}": 1, f"ms late for {cause}": 2000}
+    run.unpublish(4)
+    assert excused() == {f"missed for {cause}": 1}
+    run.fault(NAMES[5:6], "silence", run.cut(4), run.cut(5))
+    assert excused() == {}
+
+
 def test_a_late_vote_excuses_nothing_once_its_wait_was_over(run: Sample) -> None:
     run.restart(NAMES[:1], run.cut(4) - 30_000, "lost", "old")
     run.fault(NAMES[6:], "silence", run.cut(4), run.cut(5))
