@@ -4,7 +4,7 @@
 
 **Cause.** An authority that loses its disk and keeps its journal sends its vote of the open round again, while it is still lost. The checker took any vote for proof that the loss was over, and then wanted a list.
 
-**Fix.** Only an authority's first vote of a period ends a loss. The limits of time that end one are unchanged, so a wait that lasts too long still fails.
+**Fix.** Only an authority's first vote of a period ends a loss. The limits of time that end one are unchanged, so a wait that lasts too long still fails. Seeds 6332 and 6345 were run again: the old checker fails both new histories on `recovery`, and the new one passes them.
 
 The same change counts the lists that a reboot's or a lost disk's wait excuses, by cause and with their lateness. They had been hidden among the periods that weren't due.
 

@@ -70,7 +70,7 @@ pub struct Assemble {
     /// The network's name
     #[arg(long)]
     name: Word,
-    /// When the first period starts; the authorities may start before or after
+    /// When the first period starts; an authority that first starts later may need `lanternway found`
     #[arg(long, value_name = "RFC3339")]
     genesis: Timestamp,
     /// The length of a period

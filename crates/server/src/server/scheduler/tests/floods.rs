@@ -159,6 +159,17 @@ fn followers_go_first_even_from_the_range_of_a_flood() {
 }
 
 #[test]
+fn a_fallback_is_never_refused_where_another_cache_is() {
+    let mut link = Link::new();
+    let mut refusals = |class| {
+        let is_refused = |_: &usize| link.ask_as_stranger(class, 500_000).is_err();
+        (0..200).filter(is_refused).count()
+    };
+    assert_eq!(refusals(Class::Urgent), 0);
+    assert!(refusals(Class::Follow) > 0);
+}
+
+#[test]
 fn a_host_of_forty_fallbacks_leaves_half_of_the_link() {
     let (mut link, host) = (Link::new(), Party::Fallback([10, 0, 0, 1].into(), 40));
     link.fill_with_snapshots();
