@@ -311,6 +311,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The last block in a long line](speed/the-last-block-in-a-long-line.md).
 - [A watch lasts a term, and is then replaced](speed/watches-that-last.md).
 - [Resetting abandoned streams](speed/resetting-abandoned-streams.md).
+- [Releases side by side, and void runs](speed/releases-side-by-side.md).
 
 ## Bugs
 
@@ -1332,3 +1333,5 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [Starting servers passed for a crowd](bugs/starting-servers-passed-for-a-crowd.md).
 - [A set of addresses made a tight round late](bugs/a-set-of-addresses-made-a-round-late.md).
 - [A fetch under Wine sometimes crashed as it exited](bugs/a-fetch-under-wine-crashes-as-it-exits.md).
+- [The checker took a resent vote for the end of a lost disk](bugs/the-checker-took-a-resent-vote-for-a-recovery.md).
+- [The manual contradicted itself, and had dropped promises](bugs/the-manual-contradicted-itself.md).
