@@ -16,6 +16,8 @@ const SOFTWARE: &str = "software=lanternway";
 const TERMINATOR: &str = "=====";
 /// How the format says that too few relays are measured.
 const TOO_FEW: &str = " under_min_report=1 vote=0";
+/// And that one relay has no result that counts.
+const SHELVED: &str = " unmeasured=1 vote=0";
 
 pub struct ResultsFile {
     path: PathBuf,
@@ -55,7 +57,7 @@ impl ResultsFile {
                 continue;
             };
             results.relays.insert(relay, record);
-            results.is_complete |= !line.contains(TOO_FEW);
+            results.is_complete |= !line.contains(TOO_FEW) && !line.contains(SHELVED);
         }
         Ok(results)
     }
@@ -70,10 +72,14 @@ impl ResultsFile {
             newest.as_secs(),
             env!("CARGO_PKG_VERSION")
         );
-        let mark = if results.is_complete { "" } else { TOO_FEW };
         let mut relays = Vec::from_iter(&results.relays);
         relays.sort_unstable_by_key(|(relay, _)| *relay);
         for (relay, record) in relays {
+            let mark = match (record.is_shelved, results.is_complete) {
+                (true, _) => SHELVED,
+                (false, false) => TOO_FEW,
+                (false, true) => "",
+            };
             let rates = Vec::from_iter(record.rates.iter().map(u32::to_string));
             let held =
                 (record.held).map_or(String::new(), |it| format!(" held_at={}", it.as_secs()));
@@ -97,6 +103,7 @@ fn parse_line(line: &str) -> Option<(PublicKey, Record)> {
     let record = Record {
         time: time("measured_at=")?,
         held: time("held_at="),
+        is_shelved: line.contains(SHELVED),
         rates: rates.map(|it| it.parse().ok()).collect::<Option<_>>()?,
     };
     Some((value("master_key_ed25519=")?.parse().ok()?, record))

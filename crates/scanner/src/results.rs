@@ -11,8 +11,8 @@ use serde::Serialize;
 pub const KEPT_RESULTS: usize = 5;
 /// How long results count without a newer one. It is as long as authorities use a file.
 const LIFETIME: Duration = Duration::from_secs(3 * 24 * 3600);
-/// How long a relay keeps its results while it is out of use, or the line is too slow for it. The fastest relays may
-/// as well have slowed down together, so that must end.
+/// How long a relay keeps its results while it is out of use, or the scanner can't measure it. The fastest relays may
+/// as well have slowed down together, or all those of one kind of address have failed, so that must end.
 const MEMORY: Duration = Duration::from_secs(28 * 24 * 3600);
 
 #[derive(Default)]
@@ -31,28 +31,41 @@ impl Results {
         let mut rates = earlier.map_or(Vec::new(), |it| it.rates);
         rates.insert(0, rate);
         rates.truncate(KEPT_RESULTS);
-        let held = None;
-        self.relays.insert(relay, Record { time, rates, held });
+        let record = Record {
+            time,
+            rates,
+            held: None,
+            is_shelved: false,
+        };
+        self.relays.insert(relay, record);
     }
 
-    /// Lets a relay's results count for longer, since the line is too slow for a new one.
-    pub fn hold(&mut self, relay: &PublicKey, now: Timestamp) {
-        (self.relays.entry(*relay)).and_modify(|it| it.held = Some(now));
+    /// Lets a relay's results count for longer, since a fault on the scanner's side allows no new one. Returns whether
+    /// that is news, so that a hook which fails without pause doesn't have the file written as often.
+    pub fn hold(&mut self, relay: &PublicKey, now: Timestamp) -> bool {
+        let is_news = |it: &&mut Record| it.held.is_none_or(|at| now.since(at) > LIFETIME / 3);
+        let hold = |it: &mut Record| (it.held, it.is_shelved) = (Some(now), false);
+        self.relays
+            .get_mut(relay)
+            .filter(is_news)
+            .map(hold)
+            .is_some()
     }
 
-    /// Forgets one relay's results if they no longer count, unless the whole file is too old for use.
-    pub fn forget_if_old(&mut self, relay: &PublicKey, now: Timestamp) {
-        if self.relays.get(relay).is_some_and(|it| !it.counts(now)) && !self.is_outdated(now) {
-            self.relays.remove(relay);
+    /// Begins a new first pass, in which each of the `listed` relays needs a new trial.
+    pub fn shelve(&mut self, listed: impl Fn(&PublicKey) -> bool) {
+        for (_, record) in self.relays.iter_mut().filter(|(relay, _)| listed(relay)) {
+            (record.held, record.is_shelved) = (None, true);
         }
+        self.is_complete = false;
     }
 
-    /// Forgets what no longer counts of the relays that `need_recent` results, and what is very old of the others.
-    pub fn tidy(&mut self, need_recent: impl Fn(&PublicKey) -> bool, now: Timestamp) {
-        self.relays.retain(|relay, record| {
+    /// Forgets what is very old.
+    pub fn tidy(&mut self, now: Timestamp) {
+        self.relays.retain(|_, record| {
             // One result from a clock that was ahead would date the file so that no authority uses it.
             record.time = record.time.min(now);
-            record.counts(now) || !need_recent(relay) && now.since(record.time) <= MEMORY
+            record.is_remembered(now)
         });
     }
 
@@ -61,9 +74,14 @@ impl Results {
         !self.relays.values().any(|it| it.is_recent(now))
     }
 
-    /// The relay's results, if they count.
+    /// What a new result is compared with. After a stop, nothing but old results can show that the line is slow.
     pub fn of(&self, relay: &PublicKey, now: Timestamp) -> Option<&Record> {
-        self.relays.get(relay).filter(|it| it.counts(now))
+        self.relays.get(relay).filter(|it| it.is_remembered(now))
+    }
+
+    /// Whether the file gives the relay a weight.
+    pub fn has_weight(&self, relay: &PublicKey) -> bool {
+        self.relays.get(relay).is_some_and(|it| !it.is_shelved)
     }
 
     /// Whether the relay's last measurement succeeded, if it has had one.
@@ -77,8 +95,10 @@ pub struct Record {
     pub time: Timestamp,
     /// In kB/s, the newest first, and never none. A failure is a 0, so failing is never better than being slow.
     pub rates: Vec<u32>,
-    /// When the line was last found too slow for a newer one.
+    /// When a fault on the scanner's side last allowed no newer one.
     pub held: Option<Timestamp>,
+    /// Whether it is from before this first pass, and so only to be compared with.
+    pub is_shelved: bool,
 }
 
 impl Record {
@@ -86,9 +106,13 @@ impl Record {
         now.since(self.time) <= LIFETIME
     }
 
+    fn is_remembered(&self, now: Timestamp) -> bool {
+        now.since(self.time) <= MEMORY
+    }
+
     fn counts(&self, now: Timestamp) -> bool {
         let is_held = self.held.is_some_and(|it| now.since(it) <= LIFETIME);
-        self.is_recent(now) || is_held && now.since(self.time) <= MEMORY
+        self.is_recent(now) || is_held && self.is_remembered(now)
     }
 
     /// The second best result, or the only one. The best may have been luck.

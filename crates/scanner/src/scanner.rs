@@ -131,16 +131,15 @@ impl Scanner {
     /// Writes the file.
     pub fn save(&mut self) -> Result<Coverage, FileError> {
         let (results, listed) = (&mut self.results, &self.listed);
-        // A pass may take longer than a result lasts, so one that only waits in line for its successor stays.
-        let is_served = |relay: &_| listed.get(relay).is_some_and(|it| it.due > Instant::now());
-        results.tidy(is_served, self.clock.now());
-        let is_done = |relay| results.relays.contains_key(relay) || !listed.contains_key(relay);
+        results.tidy(self.clock.now());
+        let is_done = |relay| results.has_weight(relay) || !listed.contains_key(relay);
         results.is_complete |= !listed.is_empty() && self.first_pass.iter().flatten().all(is_done);
         // With no list, nothing was measured, and nobody is known to have left.
         if !listed.is_empty() {
             self.file.write(results)?;
         }
-        let verdicts = || listed.keys().filter_map(|relay| results.passed(relay));
+        let measured = || listed.keys().filter(|relay| results.has_weight(relay));
+        let verdicts = || measured().filter_map(|relay| results.passed(relay));
         Ok(Coverage {
             relays: listed.len(),
             measured: verdicts().count(),
@@ -175,10 +174,8 @@ impl Scanner {
             (it.onion_key, &it.addresses) == (tried.onion_key, &tried.addresses)
         });
         let now = self.clock.now();
-        // It has had its turn, so an old result no longer only waits for a successor.
-        if matches!(outcome, Outcome::NoRoute) {
-            self.results.forget_if_old(&relay, now);
-        }
+        let is_held = matches!(outcome, Outcome::SlowLine | Outcome::NoRoute)
+            && self.results.hold(&relay, now);
         let soon = Instant::now() + self.pace.every / TRIES_PER_TURN;
         let (due, has_changed) = match outcome {
             Outcome::Result(0) if !is_as_tried => (Instant::now(), false),
@@ -186,10 +183,7 @@ impl Scanner {
                 self.add_result(relay, rate);
                 (self.draw_turn(&relay), true)
             }
-            Outcome::SlowLine => {
-                self.results.hold(&relay, now);
-                (soon, true)
-            }
+            Outcome::SlowLine => (soon, false),
             // A machine without IPv6 still measures nearly all relays, so the first pass goes on without this one.
             Outcome::NoRoute if family == Family::V6 => (
                 soon,
@@ -198,14 +192,13 @@ impl Scanner {
             Outcome::NoRoute => (Instant::now(), false),
         };
         self.listed.entry(relay).and_modify(|turn| turn.due = due);
-        has_changed
+        has_changed || is_held
     }
 
     fn add_result(&mut self, relay: PublicKey, rate: u32) {
         let now = self.clock.now();
         if self.results.is_outdated(now) {
-            (self.results).tidy(|relay| self.listed.contains_key(relay), now);
-            self.results.is_complete = false;
+            (self.results).shelve(|relay| self.listed.contains_key(relay));
             let listed = self.listed.keys().copied();
             self.first_pass = (!self.listed.is_empty()).then(|| listed.collect());
         }

@@ -258,10 +258,42 @@ async fn after_a_long_stop_no_old_result_counts_and_a_new_first_pass_begins() {
     scene.scan(FIVE_TURNS, |_| Some(9000)).await;
     sleep(73 * HOUR).await;
     scene.list(1..=41);
-    scene.scan(MINUTE, |_| Some(1000)).await;
+    // Every other relay shows that the line is as it was.
+    let rate = |it: u32| Some(if it.is_multiple_of(2) { 8000 } else { 5000 });
+    scene.scan(MINUTE, rate).await;
     assert!(scene.file().is_empty());
-    scene.scan(2 * MINUTE, |_| Some(1000)).await;
-    assert!((1..=41).all(|it| scene.weight(it) == Some(1000)));
+    scene.scan(2 * MINUTE, rate).await;
+    assert!((1..=41).all(|it| scene.weight(it) == rate(it)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_of_up_to_four_weeks_makes_no_slow_line_believed() {
+    for (days, weight) in [(4, 5000), (26, 5000), (29, 300)] {
+        let scene = after_a_slow_line(0, 5).await;
+        sleep(days * 24 * HOUR).await;
+        for _ in 0..2 {
+            (scene.scan(3 * HOUR, |it| Some(if it == 5 { 100 } else { 300 }))).await;
+        }
+        let weights = [1, 4, 5].map(|it| scene.weight(it));
+        assert_eq!(weights, [weight, weight, 100].map(Some), "{days} days");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_slowed_down_during_a_stop_loses_its_weight_at_once() {
+    let scene = after_a_slow_line(0, 5).await;
+    sleep(73 * HOUR).await;
+    (scene.scan(HOUR, |it| Some(if it == 1 { 300 } else { 5000 }))).await;
+    assert_eq!([1, 2].map(|it| scene.weight(it)), [300, 5000].map(Some));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_was_held_while_the_hook_was_broken_counts_in_no_new_first_pass() {
+    let scene = Scene::new(40);
+    scene.scan(HOUR, |_| Some(9000)).await;
+    scene.scan(73 * HOUR, |_| None).await;
+    scene.scan(MINUTE, |_| Some(6000)).await;
+    assert!(scene.file().is_empty());
 }
 
 #[tokio::test(start_paused = true)]
@@ -275,14 +307,31 @@ async fn a_pass_of_over_three_days_completes_the_file_and_keeps_it_whole() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lasting_fault_of_ipv4_keeps_no_old_result_in_a_file_that_ipv6_dates() {
-    let scene = Scene::new(0);
-    scene.list([1, 2, ONLY_IPV6 + 1]);
+async fn a_lost_family_of_addresses_costs_no_weight_for_four_weeks() {
+    for (lost, kept) in [(1, ONLY_IPV6 + 1), (ONLY_IPV6 + 1, 1)] {
+        let mut scene = Scene::new(0);
+        scene.pace.length = 10 * MINUTE;
+        scene.list([lost, kept]);
+        scene.scan(HOUR, honest).await;
+        scene.has_ipv6.set(kept != 1);
+        let rate = |it| honest(it).filter(|_| it == kept);
+        for (days, weight) in [(4, honest(lost)), (23, honest(lost)), (2, None)] {
+            scene.scan(days * 24 * HOUR, rate).await;
+            assert_eq!(scene.weight(lost), weight);
+            assert!(scene.file().is_fresh(scene.clock.now()));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_was_lost_during_a_stop() {
+    let (scene, relay) = (Scene::new(0), ONLY_IPV6 + 1);
+    scene.list([1, 2, relay]);
     scene.scan(HOUR, honest).await;
-    assert_eq!(scene.weight(1), Some(100));
-    let over_ipv6 = |it| honest(it).filter(|_| it > ONLY_IPV6);
-    scene.scan(90 * HOUR, over_ipv6).await;
-    assert_eq!(scene.weight(1), None);
+    sleep(73 * HOUR).await;
+    scene.has_ipv6.set(false);
+    scene.scan(MINUTE, honest).await;
+    assert_eq!(scene.weight(relay), honest(relay));
 }
 
 #[tokio::test(start_paused = true)]
