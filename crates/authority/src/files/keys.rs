@@ -9,7 +9,10 @@ use lanternway_files::{
     config::FileError,
     keyring::{CertificateFile, Keyring},
 };
-use lanternway_format::{KeyCertificate, KeyRecord, Period, PublicKey, Signer, Timestamp, Trust};
+use lanternway_format::{
+    Handover, KeyCertificate, KeyRecord, Period, PublicKey, RankedHandover, Signer, Timestamp,
+    Trust,
+};
 use lanternway_monitor::record::KEYS;
 use lanternway_protocol::Input;
 use tracing::info;
@@ -176,8 +179,9 @@ impl KeyFolder {
     fn poll_handovers(&mut self, state: &State) -> Result<(), FileError> {
         // Without a document, only the whole chain tells who the peers are. The protocol takes a
         // hand-over only when it knows the one before, so they go in order, and again in each epoch.
-        let epoch = (state.list.borrow().as_ref()).map_or(0, |body| body.handovers.len());
-        let mut outcome = Ok(());
+        let list = state.list.borrow().clone();
+        let past = list.as_ref().map_or(&[][..], |body| &body.handovers);
+        let (epoch, mut outcome) = (past.len(), Ok(()));
         for file in Keyring::new(&self.path).handovers(&state.network)? {
             match file {
                 Err(error) => outcome = Err(error),
@@ -187,7 +191,17 @@ impl KeyFolder {
                         give(state, Input::Handover(ranked));
                     }
                 }
-                Ok(_) => {}
+                Ok(RankedHandover { handover: own, .. }) => {
+                    let is_other = |it: &Handover| {
+                        it.epoch == own.epoch && (it.seat, &it.member) != (own.seat, &own.member)
+                    };
+                    if past.iter().any(is_other) {
+                        outcome = Err(self.error(format!(
+                            "handover-{}.toml is not carried out, since another hand-over has had its turn; delete it, and draft it again if it is still wanted",
+                            own.epoch.index()
+                        )));
+                    }
+                }
             }
         }
         outcome
@@ -206,10 +220,13 @@ fn misses(
     came_first: bool,
     now: Timestamp,
 ) -> bool {
+    // One that stands in for the keys it revokes begins when they did, and only its serial tells when it was made.
+    let by_serial = Timestamp::from_secs(revocation.serial.into()) - KeyCertificate::BACKDATING;
+    let from = revocation.from.max(by_serial.as_secs());
     revocation.revokes() == revocation.serial
         && key.serial > revocation.serial
         && key.revokes() < revocation.serial
-        && (came_first || key.from <= revocation.from || key.from > now.as_secs())
+        && (came_first || key.from <= from || key.from > now.as_secs())
 }
 
 /// What the newest document says of this authority's keys.

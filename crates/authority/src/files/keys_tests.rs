@@ -256,3 +256,22 @@ fn a_pledge_that_would_stop_the_start_makes_a_reboot_unsafe() {
         assert_eq!(has_problem, !is_fit, "{copies} copies");
     }
 }
+
+#[test]
+fn a_handover_whose_turn_has_gone_to_another_is_reported() {
+    let mut operator = Operator::new();
+    let own = operator.add_handover(1);
+    for (seat, is_reported) in [(own.seat, false), (Seat(3), true)] {
+        let mut body = operator.net.body(Period(20), None, Vec::new());
+        body.handovers = vec![Handover {
+            seat,
+            ..own.clone()
+        }];
+        operator.state.list.send_replace(Some(body.into()));
+        let outcome = operator.folder.poll_handovers(&operator.state);
+        assert_eq!(
+            outcome.is_err_and(|it| it.cause.contains("its turn")),
+            is_reported
+        );
+    }
+}

@@ -118,7 +118,7 @@ pub struct Certify {
     /// The folder for the signing key, which goes to the server
     #[arg(long, value_name = "DIR")]
     keys: PathBuf,
-    /// How long the signing key is good for
+    /// How long the signing key is good for. Without --document, one that revokes others is also good whenever they were
     #[arg(long, value_name = "TIME", default_value = "365days", value_parser = lifetime)]
     lifetime: Duration,
 }
@@ -221,7 +221,7 @@ impl Init {
         config::write_atomically(&public_file, public_text.as_bytes())?;
         identity::create(identity_file, &identity, passphrase.as_ref())
             .inspect_err(|_| drop(std::fs::remove_file(&public_file)))?;
-        let (signing_file, signer) = self.certify.issue(&identity, &[], false)?;
+        let (signing_file, signer) = self.certify.issue(&identity, &[], Purpose::Sign)?;
         let until = Timestamp::from_secs(signer.certificate.until);
         output.report(
             &json!({
@@ -271,7 +271,12 @@ impl Renew {
     fn run(&self, revoke: bool, output: &Output) -> anyhow::Result<()> {
         let identity = self.certify.identity.open()?;
         let earlier = self.earlier_keys(&identity.public(), revoke)?;
-        let (signing_file, signer) = self.certify.issue(&identity, &earlier, revoke)?;
+        let purpose = match (revoke, &self.document) {
+            (false, _) => Purpose::Sign,
+            (true, Some(_)) => Purpose::Revoke,
+            (true, None) => Purpose::RevokeByAnyClock,
+        };
+        let (signing_file, signer) = self.certify.issue(&identity, &earlier, purpose)?;
         let KeyCertificate {
             serial,
             revokes_below,
@@ -368,12 +373,22 @@ impl Renew {
     }
 }
 
+/// What a new signing key is for.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Sign,
+    /// It also revokes all earlier keys, so it will be the only one that counts.
+    Revoke,
+    /// The same, where no document has vouched for this machine's clock.
+    RevokeByAnyClock,
+}
+
 impl Certify {
     fn issue(
         &self,
         identity: &SecretKey,
         earlier: &[KeyCertificate],
-        revoke: bool,
+        purpose: Purpose,
     ) -> anyhow::Result<(PathBuf, Signer)> {
         let now = system_time();
         // Serials follow the clock, so that they rise even when every earlier key is forgotten. But a
@@ -382,14 +397,20 @@ impl Certify {
             (earlier.iter().map(|key| u64::from(key.serial) + 1)).fold(now.as_secs(), u64::max);
         let serial = u32::try_from(serial)
             .with_context(|| format!("no serial is left; this machine's clock reads {now}"))?;
-        let inherited = earlier.iter().map(KeyCertificate::revokes).max();
-        let revokes_below = if revoke {
-            serial
-        } else {
-            inherited.unwrap_or(0)
+        let inherited = (earlier.iter().map(KeyCertificate::revokes).max()).unwrap_or(0);
+        let revokes_below = match purpose {
+            Purpose::Sign => inherited,
+            Purpose::Revoke | Purpose::RevokeByAnyClock => serial,
         };
         let key = SecretKey::generate();
-        let span = now - KeyCertificate::BACKDATING..now + self.lifetime;
+        let mut span = now - KeyCertificate::BACKDATING..now + self.lifetime;
+        if purpose == Purpose::RevokeByAnyClock {
+            // Whatever the time is, the new key can sign if one that it revokes could have.
+            for revoked in earlier.iter().filter(|it| it.serial >= inherited) {
+                span.start = span.start.min(Timestamp::from_secs(revoked.from));
+                span.end = span.end.max(Timestamp::from_secs(revoked.until));
+            }
+        }
         let signer = Signer {
             identity: identity.public(),
             certificate: KeyCertificate::issue(identity, key.public(), serial, revokes_below, span),

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use lanternway_files::keyring::{Keyring, handover_text, read_handover};
 use lanternway_files::{config, founding};
+use lanternway_format::{KeyCertificate, Timestamp};
 use tempfile::tempdir;
 
 use crate::handover::{CURRENT, write_document, write_document_ahead};
@@ -298,6 +299,30 @@ fn a_revocation_into_an_empty_folder_passes_a_key_from_a_clock_that_was_ahead() 
     let revoking = make("revoke", "empty");
     assert!(revoking.revokes_below > in_use.serial);
     assert!(revoking.from <= lanternway_net::system_time().as_secs());
+}
+
+#[test]
+fn a_revocation_by_a_wrong_clock_leaves_a_key_that_can_sign() {
+    const YEAR_S: i64 = 365 * 24 * 3600;
+    for clock_error_s in [-2 * YEAR_S, 2 * YEAR_S] {
+        let folder = tempdir().unwrap();
+        let (dir, identity) = (folder.path(), "a/offline/identity.key");
+        succeed(dir, &init("a"));
+        let keyring = Keyring::new(dir.join("stolen"));
+        let secret = lanternway_files::config::read_key(&dir.join(identity)).unwrap();
+        let true_s = (lanternway_net::system_time().as_secs()).strict_sub_signed(clock_error_s);
+        let [from, until] = [true_s - 9000, true_s + 9000].map(Timestamp::from_secs);
+        let mut stolen = Keyring::new(dir.join("a/keys")).signer().unwrap();
+        let (key, serial) = (stolen.key.public(), from.as_secs() as u32);
+        stolen.certificate = KeyCertificate::issue(&secret, key, serial, 0, from..until);
+        keyring.add_signer(&stolen).unwrap();
+        succeed(
+            dir,
+            &format!("keys revoke --identity {identity} --keys stolen"),
+        );
+        let new = keyring.signer().unwrap().certificate;
+        assert!(new.revokes() > serial && (new.from..new.until).contains(&true_s));
+    }
 }
 
 #[test]
