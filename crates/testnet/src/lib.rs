@@ -22,7 +22,7 @@ use lanternway_files::config::FileError;
 use lanternway_format::NetworkError;
 pub use plan::{AuthorityPlan, CachePlan, Listener, Plan};
 pub use ports::Ports;
-pub use process::{Process, end_with_parent};
+pub use process::Process;
 
 /// Why a test network can't be founded or run.
 #[derive(Debug, thiserror::Error)]

@@ -11,12 +11,11 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 
-const PARENT_VARIABLE: &str = "LANTERNWAY_TEST_PARENT";
 const STOP_GRACE: Duration = Duration::from_secs(3);
 
 /// A running program. Dropping it kills the program.
 ///
-/// If the program calls [`end_with_parent`], it also ends when this process is killed.
+/// On Linux it also ends when this process is killed.
 #[derive(Debug)]
 pub struct Process {
     child: Child,
@@ -49,7 +48,8 @@ impl Process {
 
         // In a group of its own it doesn't get the terminal's Ctrl-C, and so doesn't seem to die.
         command.process_group(0).stdin(Stdio::null());
-        command.env(PARENT_VARIABLE, std::process::id().to_string());
+        #[cfg(target_os = "linux")]
+        end_with_parent(&mut command);
         let (reply, result) = mpsc::channel();
         STARTER
             .send((command, reply))
@@ -112,18 +112,23 @@ impl Drop for Process {
     }
 }
 
-/// If this program was started as a [`Process`], has Linux kill it when its parent ends, even
-/// while it is paused. Call it first in `main`.
-pub fn end_with_parent() {
-    let Ok(parent) = std::env::var(PARENT_VARIABLE) else {
-        return;
+/// Has Linux kill the program when this process ends, even while it is paused.
+#[cfg(target_os = "linux")]
+#[allow(
+    unsafe_code,
+    reason = "only the child can ask for that, before it runs the program"
+)]
+fn end_with_parent(command: &mut Command) {
+    use rustix::process::{getpid, getppid, set_parent_process_death_signal};
+    let parent = getpid();
+    let ask = move || {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        // The parent may have ended before that took effect.
+        match getppid() == Some(parent) {
+            true => Ok(()),
+            false => Err(rustix::io::Errno::SRCH.into()),
+        }
     };
-    #[cfg(target_os = "linux")]
-    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))
-        .expect("SIGKILL is a valid signal");
-    if parent != std::os::unix::process::parent_id().to_string() {
-        // The parent ended before the line above took effect.
-        eprintln!("error: process {parent}, named in {PARENT_VARIABLE}, is not the parent");
-        std::process::exit(1);
-    }
+    // SAFETY: it only makes system calls, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(ask) };
 }

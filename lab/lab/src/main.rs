@@ -70,7 +70,6 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    lanternway_testnet::end_with_parent();
     lanternway_server::raise_open_files_limit();
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,

@@ -88,7 +88,7 @@ fn a_server_stops_in_good_order_when_its_terminal_is_closed() {
     let net = silent_network();
     let cache = net.testnet.caches()[0].command(Path::new(PROGRAM));
     let cache = format!("exec {} >>log 2>&1", cache.join(" "));
-    let line = format!("exec env -u LANTERNWAY_TEST_PARENT script -qc '{cache}' /dev/null");
+    let line = format!("exec script -qc '{cache}' /dev/null");
     let terminal = shell(net.dir(), &line);
     let await_line = |text| await_some(text, || log(net.dir()).contains(text).then_some(()));
     await_line("the cache is listening");
@@ -107,7 +107,7 @@ fn a_server_that_was_detached_from_its_terminal_outlives_it_and_later_hang_ups()
         let start =
             format!("trap '' HUP; exec 3<&0; {detach} {cache} <&3 >>log 2>&1 & echo $! >pid; wait");
         fs::write(dir.join("start"), start).unwrap();
-        let line = "exec env -u LANTERNWAY_TEST_PARENT script -qc 'exec sh start' /dev/null";
+        let line = "exec script -qc 'exec sh start' /dev/null";
         let terminal = shell(dir, line);
         let pid = await_some("its start", || {
             let pid = fs::read_to_string(dir.join("pid"))
@@ -148,7 +148,7 @@ fn a_short_command_can_be_stopped_as_a_containers_first_process() {
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     silent.set_nonblocking(true).unwrap();
     let line = format!(
-        "exec env -u LANTERNWAY_TEST_PARENT unshare --map-root-user --pid --kill-child \
+        "exec unshare --map-root-user --pid --kill-child \
          \"$LANTERNWAY\" fetch --network network.toml --state state --from http://{}",
         silent.local_addr().unwrap()
     );
