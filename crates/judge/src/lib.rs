@@ -203,6 +203,10 @@ impl lanternway_protocol::Judge for Judge {
                 *seen.entry(subject.profile.identity).or_default() |= up;
             }
         }
+        // Time counts from the founding's end. An authority that then missed a round couldn't tell that a failure was earlier.
+        if rules.documents_since_founding() == Some(0) {
+            seen.retain(|_, up| *up);
+        }
         history.record(period, seen);
         // A relay that disowns an onion key is up, but clients can't use it with that key.
         let findings = &self.knowledge.findings;

@@ -18,7 +18,7 @@ use lanternway_format::{
 use lanternway_net::{Clock, probe, wire};
 use tokio::{sync::watch, time::timeout};
 
-use challenge::{Head, NoConnection, Verdict};
+use challenge::{Head, NoConnection, Reply, Verdict};
 pub use download::Downloads;
 pub use findings::{Findings, MIN_SUSPICIOUS_FAILURES};
 pub use newcomers::Newcomers;
@@ -154,17 +154,17 @@ impl Prober {
         let both = async {
             let reply = challenge::ask(challenge::connect(agent).await?, &request).await;
             // An agent beside a relay proves the key. `Running` also needs the relay's own port.
-            if reply.is_some() && agent != at {
+            if matches!(reply, Some(Reply::Signed(..))) && agent != at {
                 challenge::connect(at).await?;
             }
             Ok(reply)
         };
         match timeout(self.timeout(), both).await {
-            Ok(Ok(Some(reply))) => self
-                .read_answer(target, &nonce, reply)
+            Ok(Ok(Some(Reply::Signed(head, signature)))) => self
+                .read_answer(target, &nonce, (head, signature))
                 .unwrap_or(Outcome::Failed),
             Ok(Err(NoConnection::NotAsked)) => Outcome::NotAsked,
-            Ok(Err(NoConnection::Refused)) => Outcome::Refused,
+            Ok(Ok(Some(Reply::Declined)) | Err(NoConnection::Refused)) => Outcome::Refused,
             _ => Outcome::Failed,
         }
     }

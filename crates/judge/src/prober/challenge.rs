@@ -82,15 +82,26 @@ pub(super) fn start_connecting(to: SocketAddr) -> io::Result<TcpStream> {
     }
 }
 
-/// Sends the request, and gives the signature with which the reply's body begins.
-pub async fn ask(mut stream: TcpStream, request: &str) -> Option<(Head, Signature)> {
+/// What a probe gets back.
+pub enum Reply {
+    /// The signature is what the body begins with.
+    Signed(Head, Signature),
+    /// Its agent doesn't answer for that key, as when a cache rests. That too shows that our own network works.
+    Declined,
+}
+
+/// Sends the request, and reads the reply.
+pub async fn ask(mut stream: TcpStream, request: &str) -> Option<Reply> {
     stream.write_all(request.as_bytes()).await.ok()?;
     let (mut stream, mut reply) = (stream.take(MAX_REPLY_BYTES), Vec::with_capacity(256));
     for _ in 0..MAX_READS {
         stream.read_buf(&mut reply).await.ok().filter(|n| *n > 0)?;
+        if reply.starts_with(b"HTTP/1.1 404 ") {
+            return Some(Reply::Declined);
+        }
         let (head, body) = parse(&reply)?;
         if let Some(signature) = body.first_chunk() {
-            return Some((head?, Signature(*signature)));
+            return Some(Reply::Signed(head?, Signature(*signature)));
         }
     }
     None

@@ -81,6 +81,15 @@ async fn only_the_key_itself_at_that_address_passes() {
     }
 }
 
+/// The judge doubts its own network while nobody answers or refuses, which would keep resting caches listed.
+#[tokio::test]
+async fn an_agent_that_declines_a_probe_has_refused_it() {
+    let (prober, (listener, address)) = (prober(true), listen().await);
+    serve(&prober, listener, Vec::new());
+    let outcome = prober.probe(at(0, address), address).await;
+    assert!(matches!(outcome, Outcome::Refused));
+}
+
 #[tokio::test]
 async fn an_agent_that_has_replaced_the_listed_onion_key_is_admitted_and_disowns_it() {
     let (prober, (listener, address)) = (prober(true), listen().await);

@@ -82,6 +82,39 @@ async fn an_early_founder_that_fails_after_the_founding_has_no_credit_from_it() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_failure_in_the_founding_costs_no_vote_of_an_authority_that_misses_later_rounds() {
+    let mut chain = Chain::unfounded();
+    chain.take_in(0..19).await;
+    chain.rounds(20).await;
+    chain.take_in(19..21).await;
+    let failing = chain.entry(0).profile.address();
+    chain.finds = Box::new(move |seat, at| Some(seat != 0 || Some(at) != failing));
+    chain.round(&[]).await;
+    for (is_away, rounds) in [(false, 30), (true, 8), (false, 2)] {
+        chain.finds = Box::new(move |seat, _| (seat != 0 || !is_away).then_some(true));
+        chain.rounds(rounds).await;
+    }
+    let body = chain.body().clone();
+    let subjects = Vec::from_iter(body.entries.iter().map(|it| Subject {
+        profile: &it.profile,
+        listed: Some(it),
+    }));
+    let wall = chain.net.network.schedule().cut(body.period.next());
+    let opinions = chain.judges[0].opinions(
+        &subjects,
+        Now {
+            wall,
+            ..Now::default()
+        },
+    );
+    assert!(
+        opinions
+            .iter()
+            .all(|it| !(it.known - it.set).contains(Flags::STABLE))
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_window_begins_to_close_with_relays_in_twenty_ranges_or_192_documents_after_the_first()
 {
     let enough = FOUNDING_RANGES as u32;
