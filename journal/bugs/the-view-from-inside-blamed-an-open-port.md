@@ -18,7 +18,7 @@ A server's failed check is excused if it fails at every address, and a client ha
 
 ## What remains
 
-A server with a working IPv6 address, and an IPv4 address behind such a router, still shows a problem. It doesn't record which address clients come to.
+A server with a working IPv6 address, and an IPv4 address behind such a router, still showed a problem, until [a later fix](an-operators-own-visit-proved-a-port-open.md).
 
 ## Tests
 

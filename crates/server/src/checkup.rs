@@ -5,6 +5,7 @@
 //! such packets may never meet the firewall, or a router may not loop them back. So it also watches
 //! which ways real clients come by.
 
+mod callers;
 mod view;
 
 use std::collections::VecDeque;
@@ -25,6 +26,7 @@ use lanternway_net::{Endpoint, Tcp, wire};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::callers::Callers;
 use self::view::{Check, View, WrongKey};
 use crate::Metrics;
 
@@ -168,7 +170,10 @@ impl Checkup {
     /// clients are given for it. Logs whatever changes.
     pub async fn run(&self, announced: impl Fn() -> Vec<(Endpoint, PublicKey)>) -> Infallible {
         let (mut told, mut told_served) = (Vec::new(), Instant::now());
-        let mut views = [View::new("TCP"), View::new("UDP")];
+        let mut views = [
+            View::new("TCP", &self.metrics.stream_callers),
+            View::new("UDP", &self.metrics.datagram_callers),
+        ];
         loop {
             let checks = announced().into_iter().map(|each| self.check(each));
             let (mut ways, mut checked) = (Vec::new(), (Vec::new(), Vec::new()));
@@ -201,26 +206,13 @@ impl Checkup {
                 told_served = Instant::now();
                 self.served().log();
             }
-            // Its own questions are over, so any that come now are others'.
-            let before = self.arrivals();
             sleep(if failing == 0 {
                 INTERVAL
             } else {
                 INTERVAL_WHILE_FAILING
             })
             .await;
-            for ((view, count), before) in views.iter_mut().zip(self.arrivals()).zip(before) {
-                if count > before {
-                    view.note_client();
-                }
-            }
         }
-    }
-
-    /// Over TCP and over UDP. Few clients use TCP, so servers count too. An operator's own browser doesn't.
-    fn arrivals(&self) -> [u64; 2] {
-        let by_stream = self.metrics.sealed_streams.get() + self.metrics.server_visits.get();
-        [by_stream, self.metrics.datagrams_opened.get()]
     }
 
     /// For each address, how it answers over TCP and over UDP.

@@ -3,6 +3,8 @@
 use prometheus::core::Collector;
 use prometheus::{IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
 
+use crate::checkup::Callers;
+
 /// A download server's counters and gauges.
 pub struct Metrics {
     registry: Registry,
@@ -15,7 +17,9 @@ pub struct Metrics {
     pub(crate) sealed_streams: IntCounter,
     /// Those that asked for nothing. `status` sends them over TCP alone, and must not pass for a client.
     pub(crate) key_checks: IntCounter,
-    pub(crate) server_visits: IntCounter,
+    /// Only for the checkup. Few clients use TCP, so servers count too.
+    pub(crate) stream_callers: Callers,
+    pub(crate) datagram_callers: Callers,
     /// Connections that carried a whole download, or became a watch.
     pub(crate) useful_streams: IntCounter,
     pub(crate) texts: IntCounter,
@@ -65,11 +69,10 @@ impl Metrics {
         let sent = IntCounter::new("download_bytes_total", "Body bytes handed to the kernel.");
         let streams = IntCounter::new("sealed_streams_total", "Questions that came over TCP.");
         let checks = IntCounter::new("key_checks", "Questions that only test the key.");
-        let visits = IntCounter::new("server_visits", "Connections from authorities and caches.");
         let useful = IntCounter::new("useful_streams", "Connections that came to something.");
         Self {
-            // Only for the checkup, since it depends on who asked.
-            server_visits: visits.expect("a valid name"),
+            stream_callers: Callers::default(),
+            datagram_callers: Callers::default(),
             key_checks: checks.expect("a valid name"),
             useful_streams: useful.expect("a valid name"),
             sealed_streams: register(&registry, streams),

@@ -90,7 +90,7 @@ impl Questions<'_> {
             .admit(peer.party(), Class::FirstFlight)
             .ok()?;
         transfer.turn_to_open().await;
-        let opened = self.open(question).await?;
+        let opened = self.open(peer, question).await?;
         self.state().memory.note_opened(key, opened.clone());
         Some(opened)
     }
@@ -126,7 +126,7 @@ impl Questions<'_> {
         } = waiting;
         let opened = match known {
             Some(known) => Some(known.opened.clone()),
-            None => self.open(request.question).await,
+            None => self.open(request.peer, request.question).await,
         };
         let Some(opened) = opened else {
             let refusal = datagram::unreadable(&request.question);
@@ -225,12 +225,15 @@ impl Questions<'_> {
             .unwrap_or_default()
     }
 
-    async fn open(&self, question: Question) -> Option<Arc<Opened>> {
+    async fn open(&self, peer: Peer, question: Question) -> Option<Arc<Opened>> {
         let (key, metrics) = (self.key.clone(), &self.downloads.metrics);
         let open = move || key.open(&question).ok();
         let opened = self.downloads.workers.run(open).await;
         match opened {
-            Some(_) => metrics.datagrams_opened.inc(),
+            Some(_) => {
+                metrics.datagrams_opened.inc();
+                metrics.datagram_callers.note(peer.address.ip());
+            }
             None => metrics.datagrams_unreadable.inc(),
         }
         opened.map(Arc::new)
