@@ -76,6 +76,11 @@ fn amount<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::
         );
         return Err(serde::de::Error::custom(cause));
     }
+    let fraction = text.split_once('.').map_or("", |(_, rest)| rest);
+    if fraction.chars().take_while(char::is_ascii_digit).count() == 3 {
+        let cause = "expected an amount whose point can't be a mark of thousands, such as \"2000 GB\" or \"2.5 GB\"";
+        return Err(serde::de::Error::custom(cause));
+    }
     match text.trim().parse() {
         Ok(size) if MONTHLY_TRAFFIC.contains(&size) => Ok(Some(ByteSize::as_u64(&size))),
         _ => Err(serde::de::Error::custom(

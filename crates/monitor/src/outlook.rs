@@ -85,7 +85,9 @@ impl Outlook {
     /// What an answer that rests on this, and is given at `now`, can't have seen.
     pub(super) fn blind_spot(&self, now: Timestamp) -> String {
         let blind = Span(self.blind_ms.saturating_add(Span::between(self.now, now).0));
-        format!("a fault of the last {blind} may not show yet")
+        format!(
+            "a fault of the last {blind} may not show yet, nor a link that has grown slow since the last round"
+        )
     }
 
     /// Whether there may be documents that the reporter lacks.

@@ -19,6 +19,9 @@ use super::errand::{Errand, Reader};
 /// Room for the ids of a whole large list, each with a comment.
 const MAX_BYTES: u64 = 8 << 20;
 
+const EMPTIED: &str =
+    "it is empty, so its last ids stay; to lift all their sanctions, leave a line with a #";
+
 /// The files of one setting.
 #[derive(Default)]
 pub struct IdFiles {
@@ -34,6 +37,8 @@ struct IdFile {
     /// The last good content. Until there is one, the lines that are good.
     ids: Vec<Pattern>,
     has_been_good: bool,
+    /// A copy that has failed leaves such a file, so it lifts no sanction.
+    is_blank: bool,
     fault: Option<String>,
     copier: Errand<(), bool>,
     copy_reader: Reader<Content>,
@@ -43,6 +48,7 @@ struct IdFile {
 struct Content {
     ids: Vec<Pattern>,
     first_bad_line: Option<String>,
+    is_blank: bool,
 }
 
 impl IdFiles {
@@ -74,13 +80,17 @@ impl IdFiles {
         self.files.iter().try_for_each(|(path, file)| {
             let path = &locate(&self.config_file, path);
             file.reader.check(path)?;
-            (file.fault.as_ref()).map_or(Ok(()), |cause| Err(FileError::new(path, cause)))
+            let emptied = (file.is_blank && !file.ids.is_empty()).then_some(EMPTIED);
+            let fault = file.fault.as_deref().or(emptied);
+            fault.map_or(Ok(()), |cause| Err(FileError::new(path, cause)))
         })
     }
 
     /// Whether one of them may name relays that the authority has never seen there.
     pub fn is_partly_unread(&self) -> bool {
-        self.files.values().any(|file| !file.has_been_good)
+        self.files
+            .values()
+            .any(|file| !file.has_been_good && !file.is_blank)
     }
 
     pub fn add_to(&self, patterns: &mut Patterns) {
@@ -101,11 +111,15 @@ impl IdFile {
         match self.reader.read(path, read) {
             None => false,
             Some(Err(error)) => {
-                self.fault = Some(error.cause);
+                (self.fault, self.is_blank) = (Some(error.cause), false);
                 false
             }
+            Some(Ok(Content { is_blank: true, .. })) => {
+                (self.fault, self.is_blank) = (None, true);
+                true
+            }
             Some(Ok(content)) => {
-                self.fault = content.first_bad_line;
+                (self.fault, self.is_blank) = (content.first_bad_line, false);
                 let is_taken = self.fault.is_none() || !self.has_been_good;
                 // What the copy had is added to a mistyped file's good lines anew.
                 self.copy_reader = Reader::default();
@@ -162,6 +176,7 @@ fn read(path: &Path) -> Result<Content, FileError> {
     Ok(Content {
         ids,
         first_bad_line,
+        is_blank: text.trim().is_empty(),
     })
 }
 
@@ -200,6 +215,29 @@ mod tests {
         assert_eq!(after_a_start(), [3]);
         fs::remove_file(&paths[0]).unwrap();
         assert_eq!(after_a_start(), [3]);
+    }
+
+    #[test]
+    fn an_emptied_file_lifts_no_sanction_and_one_with_only_a_comment_does() {
+        let folder = tempfile::tempdir().unwrap();
+        let paths = [folder.path().join("shared")];
+        let start = || IdFiles::new(&folder.path().join("authority.toml"), folder.path());
+        let mut running = start();
+        let line = format!("{}\n", id(1));
+        for (text, ids, is_good) in [
+            ("", 0, true),
+            (&line, 1, true),
+            ("\n", 1, false),
+            ("# None", 0, true),
+            ("", 0, true),
+        ] {
+            config::write_atomically(&paths[0], text.as_bytes()).unwrap();
+            for files in [&mut running, &mut start()] {
+                assert_eq!(named(files, &paths).len(), ids, "{text:?}");
+                assert_eq!(files.check().is_ok(), is_good, "{text:?}");
+                assert!(!files.is_partly_unread());
+            }
+        }
     }
 
     #[test]

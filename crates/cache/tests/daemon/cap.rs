@@ -112,6 +112,7 @@ fn an_amount_needs_a_unit_and_is_never_guessed() {
         "''",
         "'8 Gbit'",
         "'20 Tb'",
+        "'2.000 GB'",
         "'500Gb'",
         "'2 Tib'",
     ] {

@@ -241,7 +241,7 @@ fn a_break_that_the_advice_misses_is_within_the_time_that_it_states() {
     assert!(
         status
             .reboot_advice()
-            .ends_with("(a fault of the last 9 s may not show yet)")
+            .ends_with("(a fault of the last 9 s may not show yet, nor a link that has grown slow since the last round)")
     );
     let blind_s = status.outlook.blind_ms as u64 / 1000;
     for age_s in blind_s..=blind_s + Timing::new(&schedule()).ping.as_secs() {
