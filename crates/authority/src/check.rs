@@ -1,31 +1,58 @@
 //! What a start would refuse, found without starting and beside an authority that runs.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
-use lanternway_files::{config::FileError, keyring::Keyring};
-use lanternway_format::{Network, Period, Signer};
-use lanternway_judge::BandwidthFile;
+use lanternway_files::config::FileError;
+use lanternway_format::{Network, Period, PublicKey, Signer};
+use lanternway_judge::{BandwidthFile, Knowledge, Policy};
 use lanternway_net::Clock;
+use lanternway_protocol::Stored;
+use lanternway_server::Archive;
 
 use crate::{
-    Config,
-    files::{id_files, voids},
-    store::{self, Store},
+    Config, Error,
+    files::id_files,
+    opening::{self, Opened, Opener},
+    store::Store,
 };
 
-/// Checks all of a configuration but its ports and its rights to folders, and changes nothing. Returns it with what a start would only warn of.
-pub fn check(config_file: &Path) -> Result<(Config, Vec<String>), FileError> {
-    let (config, network) = read(config_file)?;
-    // A start would go on without its sanctions, which nobody intends.
+struct Rehearsal;
+
+impl Opener for Rehearsal {
+    type Store = ();
+    type Archive = ();
+
+    fn store(
+        &self,
+        config: &Config,
+        network: &Network,
+        identity: PublicKey,
+    ) -> Result<((), Stored), Error> {
+        Ok(((), Store::rehearse(config, network.id(), identity)?))
+    }
+
+    async fn archive(&self, folder: &Path, network: &Arc<Network>) -> Result<((), bool), Error> {
+        Ok((Archive::check(folder, network)?, false))
+    }
+}
+
+/// Takes a start's steps, but for those of its ports, and changes nothing. Returns the configuration, with what a start would only warn of.
+pub async fn check(config_file: &Path) -> Result<(Config, Vec<String>), Error> {
+    let Opened {
+        config,
+        network,
+        keyring,
+        signer,
+        stored,
+        ..
+    } = opening::open(config_file, &Rehearsal).await?;
+    let identity = signer.identity;
+    let knowledge = Knowledge::new(network.clone(), &identity, Policy::default());
+    opening::restore(&network, &signer, knowledge, stored, None)?;
+
+    // A start would go on without its sanctions, or without a key to sign with, which nobody intends.
     (config.reject_files.iter().chain(&config.bad_exits_files))
         .try_for_each(|it| id_files::check(&id_files::locate(config_file, it)))?;
-    let keyring = Keyring::new(&config.keys);
-    let identity = own_signer(&keyring, &config)?.identity;
-    config.check_leases()?;
-    Store::check_pledges(&config.keys)?;
-    Store::check_data(&config, network.id(), identity)?;
-    store::check_runtime_dir(&store::runtime_dir(&config, &identity))?;
-
     let schedule = network.schedule();
     let round = schedule.round_at(Clock::system().now()).max(Period(1));
     let signers = keyring.signers()?;
@@ -34,7 +61,7 @@ pub fn check(config_file: &Path) -> Result<(Config, Vec<String>), FileError> {
         let cause = format!(
             "no signing key in it is good for period {round}; check the clock, or run `lanternway keys rotate`"
         );
-        return Err(FileError::new(&config.keys, cause));
+        return Err(FileError::new(&config.keys, cause).into());
     }
 
     let (revocations, handovers) = (keyring.revocations()?, keyring.handovers(&network)?);
@@ -56,32 +83,4 @@ pub fn check(config_file: &Path) -> Result<(Config, Vec<String>), FileError> {
         (config.foreign_params()).map(|name| format!("this release reads no parameter `{name}`")),
     );
     Ok((config, warnings))
-}
-
-/// The configuration and its network file, if a start may use them.
-pub(crate) fn read(config_file: &Path) -> Result<(Config, Network), FileError> {
-    let config = Config::load(config_file)?;
-    (config.check_apart()).map_err(|cause| FileError::new(config_file, cause))?;
-    let network = lanternway_files::read_network(&config.network)?;
-    voids::check(&config.keys, &network, &config.network)?;
-    voids::check_is_whole(&config, &network)?;
-    Ok((config, network))
-}
-
-/// The newest signing key. A successor's may lie in the folder too, and then the data folder tells whose this host is.
-pub(crate) fn own_signer(keyring: &Keyring, config: &Config) -> Result<Signer, FileError> {
-    let newest = keyring.signer()?;
-    let signers: Vec<_> = keyring.signers()?.into_iter().flatten().collect();
-    let Some(other) = signers.iter().rfind(|it| it.identity != newest.identity) else {
-        return Ok(newest);
-    };
-    let owner = Store::owner(config)?;
-    let own = signers.iter().rfind(|it| Some(it.identity) == owner);
-    own.cloned().ok_or_else(|| {
-        let (one, other) = (other.certificate.serial, newest.certificate.serial);
-        let cause = format!(
-            "signing-{one}.key and signing-{other}.key belong to different authorities; each needs its own `keys` and `data_dir`"
-        );
-        FileError::new(&config.keys, cause)
-    })
 }

@@ -22,6 +22,7 @@ mod error;
 mod files;
 mod inbox;
 mod link;
+mod opening;
 mod peers;
 mod public;
 mod replies;

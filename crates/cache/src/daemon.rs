@@ -79,8 +79,7 @@ pub async fn run_until(config: Config, stop: impl Future<Output = ()>) -> Result
 /// Checks all of a configuration but its ports and its rights to folders, and changes nothing. Returns what a start
 /// would only warn of.
 pub async fn check(config: &Config) -> Result<Vec<String>, CacheError> {
-    let network = Arc::new(lanternway_files::read_network(&config.network)?);
-    lanternway_files::check_not_an_authoritys(&config.data_dir)?;
+    let network = survey(config)?;
     Archive::check(&config.data_dir, &network)?;
     // A start would replace a damaged key, though the network file may name it.
     Keyring::new(&config.keys).check_own_keys()?;
@@ -88,8 +87,15 @@ pub async fn check(config: &Config) -> Result<Vec<String>, CacheError> {
     Ok(Vec::from_iter(unlisted.map(|finding| finding.text)))
 }
 
+/// The steps of a start that change nothing.
+fn survey(config: &Config) -> Result<Arc<Network>, FileError> {
+    let network = lanternway_files::read_network(&config.network)?;
+    lanternway_files::check_not_an_authoritys(&config.data_dir)?;
+    Ok(network.into())
+}
+
 fn prepare(config: Config, margin: Margin) -> Result<Cache, CacheError> {
-    let network = Arc::new(lanternway_files::read_network(&config.network)?);
+    let network = survey(&config)?;
     // First, since it may be the parent of the other.
     create_private_dir(&config.keys)?;
     let lock = claim(&config.data_dir)?;
@@ -351,7 +357,6 @@ async fn resolve(endpoint: &Endpoint) -> Result<SocketAddr, CacheError> {
 
 /// Keeps a second cache out, whose start would clear away this one's drafts.
 fn claim(data_dir: &Path) -> Result<FolderLock, FileError> {
-    lanternway_files::check_not_an_authoritys(data_dir)?;
     create_dir(data_dir).map_err(|error| FileError::new(data_dir, error))?;
     // A relay's agent may share the folder, and locks that itself. A cache on a full or read-only disk still serves.
     let inner = data_dir.join(LOCK_FOLDER);

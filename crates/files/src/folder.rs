@@ -29,3 +29,20 @@ pub fn create_dir(dir: &Path) -> io::Result<()> {
 pub fn create_private_dir(dir: &Path) -> Result<(), FileError> {
     create_folder(dir, 0o700).map_err(|error| FileError::new(dir, error))
 }
+
+/// Refuses a folder that this process couldn't make, list or write. It changes nothing.
+#[cfg(unix)]
+pub fn check_dir(dir: &Path) -> Result<(), FileError> {
+    let failed = |error| FileError::new(dir, error);
+    let absolute = std::path::absolute(dir).map_err(failed)?;
+    // A link that leads nowhere keeps a folder from being made.
+    let nearest = (absolute.ancestors()).find(|it| it.symlink_metadata().is_ok());
+    if !nearest.is_some_and(|it| it.is_dir() && crate::fs::may_make_files_in(it)) {
+        let cause = "this user can't make or write that folder";
+        return Err(FileError::new(dir, cause));
+    }
+    match dir.read_dir() {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(failed(error)),
+        _ => Ok(()),
+    }
+}

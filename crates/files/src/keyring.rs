@@ -91,7 +91,8 @@ impl Keyring {
     pub fn check_own_keys(&self) -> Result<(), FileError> {
         let paths = [CACHE_IDENTITY_FILE, SEALING_KEY_FILE, CHECKPOINT_KEY_FILE]
             .map(|it| self.dir.join(it));
-        (paths.iter().filter(|it| it.exists())).try_for_each(|it| config::read_key(it).map(drop))
+        let mut there = paths.iter().filter(|it| it.symlink_metadata().is_ok());
+        there.try_for_each(|it| config::read_key(it).map(drop))
     }
 
     /// The key that signs the log's checkpoints. It outlasts signing keys, as witnesses are given it by hand. It is made

@@ -36,6 +36,8 @@ mod takeover;
 
 pub use config::read_network;
 pub use draft::Draft;
+#[cfg(unix)]
+pub use folder::check_dir;
 #[cfg(not(target_family = "wasm"))]
 pub use folder::{AUTHORITY_RECORDS, check_not_an_authoritys, create_dir, create_private_dir};
 #[cfg(unix)]

@@ -71,14 +71,8 @@ impl Leases {
 
 /// Whether a start could use this runtime folder. It changes nothing.
 pub fn check_runtime_dir(path: &Path) -> Result<(), FileError> {
-    let nearest = path.ancestors().find(|it| it.exists());
-    let is_writable = |it: &Path| it.is_dir() && rustix::fs::access(it, Access::WRITE_OK).is_ok();
-    if !nearest.is_none_or(is_writable) {
-        return Err(FileError::new(
-            path,
-            "it can't make or write this runtime_dir",
-        ));
-    }
+    let unusable = |_| FileError::new(path, "it can't make or write this runtime_dir");
+    lanternway_files::check_dir(path).map_err(unusable)?;
     File::open(path).map_or(Ok(()), |folder| check_private(path, &folder))
 }
 

@@ -18,10 +18,19 @@ use super::{Store, folders, migrate};
 impl Store {
     /// Whether a start could read the records in this key folder. It changes nothing.
     pub fn check_pledges(keys: &Path) -> Result<(), FileError> {
-        // A running authority may forget a record between the listing and the read.
-        let files = files(keys).or_else(|_| files(keys))?;
-        (files.iter()).try_for_each(|(key, path, file)| record_in(key, path, file).map(drop))
+        peek(keys).map(drop)
     }
+}
+
+/// As [`read_all`], but it mends nothing.
+pub fn peek(folder: &Path) -> Result<Vec<(String, Bytes)>, FileError> {
+    // A running authority may forget a record between the listing and the read.
+    let files = files(folder).or_else(|_| files(folder))?.into_iter();
+    (files.map(|(key, path, file)| {
+        let value = Bytes::copy_from_slice(record_in(&key, &path, &file)?);
+        Ok((key, value))
+    }))
+    .collect()
 }
 
 /// Stores a record durably, or with `None` forgets it.

@@ -42,3 +42,12 @@ fn plain_sync(file: &File) -> io::Result<()> {
         _ => Err(io::Error::last_os_error()),
     }
 }
+
+/// Whether this process's rights, and the folder's mount, allow that.
+#[allow(unsafe_code, reason = "the standard library has no such call")]
+pub(crate) fn may_make_files_in(folder: &Path) -> bool {
+    std::ffi::CString::new(folder.as_os_str().as_encoded_bytes()).is_ok_and(|path| {
+        // SAFETY: the path ends with a zero, and outlives the call.
+        unsafe { libc::access(path.as_ptr(), libc::W_OK | libc::X_OK) == 0 }
+    })
+}

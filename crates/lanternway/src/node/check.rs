@@ -7,13 +7,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, ensure};
 use lanternway_monitor::NoPass;
 use lanternway_net::{Endpoint, accept};
-use rustix::fs::{Access, access};
 use serde_json::json;
 
 use crate::output::Output;
 
 pub async fn authority(file: &Path) -> anyhow::Result<Vec<String>> {
-    let (config, mut warnings) = lanternway_authority::check(file)?;
+    let (config, mut warnings) = lanternway_authority::check(file).await?;
     let ports = [&config.listen, &config.peer_listen].into_iter();
     let ports = Vec::from_iter(ports.chain(&config.private_listen));
     warnings.extend(check_host([&config.keys, &config.data_dir], &ports).await?);
@@ -46,7 +45,9 @@ pub async fn check_host<'a>(
     folders: impl IntoIterator<Item = &'a PathBuf>,
     ports: &[&Endpoint],
 ) -> anyhow::Result<Vec<String>> {
-    folders.into_iter().try_for_each(|it| check_folder(it))?;
+    folders
+        .into_iter()
+        .try_for_each(|it| lanternway_files::check_dir(it))?;
     let (mut warnings, mut addresses) = (Vec::new(), Vec::new());
     for endpoint in ports {
         let failure = || format!("can't listen on {endpoint}");
@@ -81,20 +82,5 @@ async fn check_datagrams(public: &Endpoint) -> anyhow::Result<()> {
     if let Ok(_stream) = accept::bind(address) {
         UdpSocket::bind(address).with_context(|| format!("can't listen on {public} for UDP"))?;
     }
-    Ok(())
-}
-
-/// A missing one is made at the start.
-fn check_folder(folder: &Path) -> anyhow::Result<()> {
-    let absolute = std::path::absolute(folder)?;
-    let nearest = absolute
-        .ancestors()
-        .find(|it| it.symlink_metadata().is_ok());
-    let needed = Access::WRITE_OK | Access::EXEC_OK;
-    ensure!(
-        nearest.is_some_and(|it| it.is_dir() && access(it, needed).is_ok()),
-        "{}: this user can't make or write that folder",
-        folder.display()
-    );
     Ok(())
 }

@@ -16,6 +16,10 @@ use crate::node::check::check_host;
 use crate::output::Output;
 use crate::signals;
 
+/// Each keeps five for its locks and its thread, and needs one to upload.
+const FILES_PER_RELAY: u64 = 6;
+const OWN_FILES: u64 = 32;
+
 pub async fn run(config: HostConfig, output: &Output) -> anyhow::Result<()> {
     let names = Vec::from_iter(config.relays.keys().cloned());
     let (file, listen) = (config.file.display().to_string(), config.status.clone());
@@ -76,6 +80,16 @@ async fn warnings(config: &HostConfig) -> anyhow::Result<Vec<String>> {
         mut faults,
         mut warnings,
     } = config.check().await?;
+    let (limit, count) = (
+        lanternway_server::raise_open_files_limit(),
+        config.relays.len(),
+    );
+    let needed = OWN_FILES + FILES_PER_RELAY * count as u64;
+    if limit < needed {
+        faults.push(format!(
+            "{count} relays need {needed} open files, and the limit is {limit}; raise it, as with `ulimit -n` or `LimitNOFILE`"
+        ));
+    }
     let (mut holders, mut listens) = (BTreeMap::new(), BTreeSet::new());
     for (name, relay) in &config.relays {
         let Ok(relay) = relay else { continue };

@@ -28,6 +28,7 @@ impl HostConfig {
     pub async fn check(&self) -> Result<Findings, RelayError> {
         let network = Arc::new(lanternway_files::read_network(&self.network)?);
         lanternway_files::check_not_an_authoritys(&self.data_dir)?;
+        lanternway_files::check_dir(&self.documents())?;
         let (claims, neighbours) = (Claims::default(), Neighbours::default());
         neighbours.folders.send_replace(self.family_keys());
         let berth = |(name, dir): (_, &PathBuf)| {

@@ -111,7 +111,7 @@ impl Archive {
         Ok(archive)
     }
 
-    /// Whether [`open`](Self::open) would refuse the documents in `folder`. It changes nothing.
+    /// Whether [`open`](Self::open) would refuse `folder`, or could store nothing there. It changes nothing.
     pub fn check(folder: &Path, network: &Network) -> Result<(), ArchiveError> {
         Disk::check(folder, network)
     }

@@ -57,14 +57,21 @@ impl Disk {
         }
     }
 
-    /// Finds a document of another network or a later release.
+    /// Takes the steps of [`open`](Self::open) that can refuse, and changes nothing.
     pub(super) fn check(folder: &Path, network: &Network) -> Result<(), ArchiveError> {
+        lanternway_files::check_dir(folder)?;
         let disk = Self::at(folder, network);
-        let periods = (disk.list().into_iter().flatten()).filter_map(|path| period_of(&path));
-        let mut faults = periods.filter_map(|period| disk.read_header(&disk.path(period)).err());
-        let is_passing =
-            |it: &_| matches!(it, ArchiveError::Damaged { .. } | ArchiveError::File(_));
-        faults.find(|it| !is_passing(it)).map_or(Ok(()), Err)
+        let mut periods = disk.paths().filter_map(|path| period_of(&path));
+        periods.try_for_each(|period| disk.find(period).map(drop))
+    }
+
+    /// A stored document's parent, or else a fault that a start can bear.
+    fn find(&self, period: Period) -> Result<Result<Period, ArchiveError>, ArchiveError> {
+        match self.read_header(&self.path(period)) {
+            Ok(header) => Ok(Ok(header.parent)),
+            Err(it @ (ArchiveError::Damaged { .. } | ArchiveError::File(_))) => Ok(Err(it)),
+            Err(refusal) => Err(refusal),
+        }
     }
 
     /// Each readable document's period, with its parent's, which is 0 for the first.
@@ -85,23 +92,22 @@ impl Disk {
             if is_draft_of_earlier_release(name_of(&path)) {
                 clear_away(&path);
             } else if let Some(period) = period_of(&path) {
-                match disk.read_header(&disk.path(period)) {
+                match disk.find(period)? {
                     Ok(_) if network.is_void(period) => {
                         tracing::info!("period {period} is void, so its document is set aside");
                         disk.set_aside(period);
                     }
-                    Ok(header) => drop(found.parents.insert(period, header.parent)),
+                    Ok(parent) => drop(found.parents.insert(period, parent)),
                     Err(error @ ArchiveError::Damaged { .. }) => {
                         tracing::warn!("{error}");
                         disk.set_aside(period);
                         found.damaged = found.damaged.max(Some(period));
                     }
                     // It is fetched again, and that write replaces the file.
-                    Err(error @ ArchiveError::File(_)) => {
+                    Err(error) => {
                         tracing::warn!("{error}");
                         found.unreadable = found.unreadable.max(Some(period));
                     }
-                    Err(error) => return Err(error),
                 }
             }
         }
