@@ -5,7 +5,6 @@
 //! such packets may never meet the firewall, or a router may not loop them back. So it also watches
 //! which ways real clients come by.
 
-mod callers;
 mod view;
 
 use std::collections::VecDeque;
@@ -26,7 +25,6 @@ use lanternway_net::{Endpoint, Tcp, wire};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-pub(crate) use self::callers::Callers;
 use self::view::{Check, View, WrongKey};
 use crate::Metrics;
 

@@ -8,6 +8,7 @@
 
 mod allowance;
 mod archive;
+mod callers;
 mod checkup;
 mod courier;
 mod families;

@@ -3,7 +3,7 @@
 use prometheus::core::Collector;
 use prometheus::{IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
 
-use crate::checkup::Callers;
+use crate::callers::Callers;
 
 /// A download server's counters and gauges.
 pub struct Metrics {

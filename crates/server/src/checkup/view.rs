@@ -6,7 +6,8 @@ use std::net::{IpAddr, SocketAddr};
 use lanternway_format::PublicKey;
 use tokio::time::Instant;
 
-use super::{Callers, Failure, Finding, WINDOW};
+use super::{Failure, Finding, WINDOW};
+use crate::callers::Callers;
 
 #[derive(Debug, thiserror::Error)]
 #[error("it can't open a request sealed to {0}, the key that clients are given")]

@@ -33,7 +33,7 @@ impl Callers {
     }
 
     /// Looks out for callers of these addresses from now on. Returns those of the last set that have had one.
-    pub(super) fn look_out(&self, lost: impl Iterator<Item = IpAddr>) -> Vec<IpAddr> {
+    pub(crate) fn look_out(&self, lost: impl Iterator<Item = IpAddr>) -> Vec<IpAddr> {
         let mut last = self.lost.lock().expect("no panic under the lock");
         let called = Vec::from_iter(last.drain(..).filter_map(|(it, has)| has.then_some(it)));
         last.extend(lost.map(|it| (it, false)));
