@@ -16,4 +16,4 @@ The authority's alert for a revocation that has missed a key compared the keys' 
 
 **Test.** `a_revocation_by_a_wrong_clock_leaves_a_key_that_can_sign`.
 
-**Cost.** Such a key can outlast its `--lifetime`, and is no new proof that the operator has the identity key, since that is dated by a key's first day.
+**Cost.** Our first version also overrode `--lifetime`, which a test of expiry showed. That option is now obeyed, and refused only if the key would end before an earlier one was made. Such a key is no new proof that the operator has the identity key, since that is dated by a key's first day.

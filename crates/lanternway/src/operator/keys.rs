@@ -31,6 +31,8 @@ pub const EXAMPLE: &str = "Example:
   lanternway keys init --name alpha --url http://alpha.example.org:9030 \\
       --peer alpha.example.org:9031 --identity offline/identity.key --keys keys";
 
+const USUAL_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Make a new authority's identity key, its first signing key, and the file that it publishes
@@ -118,9 +120,9 @@ pub struct Certify {
     /// The folder for the signing key, which goes to the server
     #[arg(long, value_name = "DIR")]
     keys: PathBuf,
-    /// How long the signing key is good for. Without --document, one that revokes others is also good whenever they were
-    #[arg(long, value_name = "TIME", default_value = "365days", value_parser = lifetime)]
-    lifetime: Duration,
+    /// How long the signing key is good for [default: 365days, and for `revoke` without --document at least as long as the revoked keys]
+    #[arg(long, value_name = "TIME", value_parser = lifetime)]
+    lifetime: Option<Duration>,
 }
 
 #[derive(Args)]
@@ -403,12 +405,20 @@ impl Certify {
             Purpose::Revoke | Purpose::RevokeByAnyClock => serial,
         };
         let key = SecretKey::generate();
-        let mut span = now - KeyCertificate::BACKDATING..now + self.lifetime;
+        let mut span =
+            now - KeyCertificate::BACKDATING..now + self.lifetime.unwrap_or(USUAL_LIFETIME);
         if purpose == Purpose::RevokeByAnyClock {
             // Whatever the time is, the new key can sign if one that it revokes could have.
             for revoked in earlier.iter().filter(|it| it.serial >= inherited) {
                 span.start = span.start.min(Timestamp::from_secs(revoked.from));
-                span.end = span.end.max(Timestamp::from_secs(revoked.until));
+                if self.lifetime.is_none() {
+                    span.end = span.end.max(Timestamp::from_secs(revoked.until));
+                }
+                let made = Timestamp::from_secs(revoked.from) + KeyCertificate::BACKDATING;
+                ensure!(
+                    self.lifetime.is_none() || made < span.end,
+                    "nothing was revoked: this machine's clock reads {now}, and the new key would end before an earlier one was made. Set the clock, or leave out --lifetime"
+                );
             }
         }
         let signer = Signer {

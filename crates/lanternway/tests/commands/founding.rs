@@ -316,6 +316,11 @@ fn a_revocation_by_a_wrong_clock_leaves_a_key_that_can_sign() {
         let (key, serial) = (stolen.key.public(), from.as_secs() as u32);
         stolen.certificate = KeyCertificate::issue(&secret, key, serial, 0, from..until);
         keyring.add_signer(&stolen).unwrap();
+        if clock_error_s < 0 {
+            let brief =
+                format!("keys revoke --identity {identity} --keys stolen --lifetime 30days");
+            fail(dir, &brief, 1, "Set the clock");
+        }
         succeed(
             dir,
             &format!("keys revoke --identity {identity} --keys stolen"),
