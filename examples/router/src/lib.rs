@@ -2,6 +2,7 @@
 
 #![warn(missing_docs)]
 
+mod allowance;
 mod circuit;
 mod errand;
 mod measure;

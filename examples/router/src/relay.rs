@@ -2,17 +2,19 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use curve25519_dalek::MontgomeryPoint;
-use lanternway_client::Client;
+use lanternway_client::{Client, Period};
 use lanternway_files::config;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
+use crate::allowance::{Allowances, CONNECTION_BYTES};
 use crate::errand::ERRAND;
 use crate::tunnel::{Handshake, PATIENCE, Tunnel, noise, read_frame, write_frame};
 
@@ -37,17 +39,19 @@ pub async fn serve(
     relay: Relay,
     lists: Option<Client>,
 ) -> io::Result<Infallible> {
+    let allowances = Arc::new(Allowances::default());
     loop {
-        let (stream, relay, lists) = match listener.accept().await {
-            Ok((stream, _)) => (stream, relay.clone(), lists.clone()),
+        let (stream, client) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
                 eprintln!("a connection has to wait: {error}");
                 tokio::time::sleep(ACCEPT_PAUSE).await;
                 continue;
             }
         };
+        let (relay, lists, allowances) = (relay.clone(), lists.clone(), allowances.clone());
         tokio::spawn(async move {
-            if let Err(error) = relay.carry(stream, lists).await {
+            if let Err(error) = relay.carry(stream, client.ip(), lists, &allowances).await {
                 eprintln!("a circuit has ended: {error:#}");
             }
         });
@@ -55,24 +59,46 @@ pub async fn serve(
 }
 
 impl Relay {
-    async fn carry(&self, stream: TcpStream, lists: Option<Client>) -> anyhow::Result<()> {
+    async fn carry(
+        &self,
+        stream: TcpStream,
+        client: IpAddr,
+        lists: Option<Client>,
+        allowances: &Allowances,
+    ) -> anyhow::Result<()> {
         stream.set_nodelay(true)?;
-        let mut tunnel = timeout(PATIENCE, self.prove(Box::new(stream))).await??;
+        let mut tunnel = timeout(PATIENCE, self.prove(Box::new(stream), lists.as_ref())).await??;
         let next = String::from_utf8(timeout(PATIENCE, read_frame(&mut tunnel)).await??)?;
-        let next = async { crate::dial(destination(&next, lists)?).await }.await;
+        let is_errand = next.starts_with(ERRAND);
+        let next = async {
+            if is_errand {
+                allowances.charge(client, CONNECTION_BYTES, Instant::now())?;
+            }
+            crate::dial(destination(&next, lists)?).await
+        }
+        .await;
         let cause = next.as_ref().err().map(ToString::to_string);
         write_frame(&mut tunnel, cause.unwrap_or_default().as_bytes()).await?;
-        tokio::io::copy_bidirectional(&mut tunnel, &mut next?).await?;
+        let mut next = next?;
+        if is_errand {
+            let (near, far) = (tokio::io::split(tunnel), next.split());
+            tokio::try_join!(
+                allowances.copy(client, near.0, far.1),
+                allowances.copy(client, far.0, near.1),
+            )?;
+        } else {
+            tokio::io::copy_bidirectional(&mut tunnel, &mut next).await?;
+        }
         Ok(())
     }
 
-    async fn prove(&self, mut stream: Tunnel) -> anyhow::Result<Tunnel> {
+    async fn prove(&self, mut stream: Tunnel, lists: Option<&Client>) -> anyhow::Result<Tunnel> {
         // The period decides the key. It can be read without one, since the first message isn't encrypted.
         let greeting = read_frame(&mut stream).await?;
         let period = u64::from_be_bytes(*greeting.last_chunk().context("it names no period")?);
         let proof = tokio::fs::read(self.proofs.join(period.to_string())).await;
         let proof = proof.unwrap_or_default();
-        let secret = self.secret_for(&proof)?;
+        let secret = self.secret_for(&proof, lists, Period(period))?;
         let mut noise = noise().local_private_key(&secret)?.build_responder()?;
         noise.read_message(&greeting, &mut [0; 8])?;
         let mut handshake = Handshake { stream, noise };
@@ -80,13 +106,24 @@ impl Relay {
         handshake.finish()
     }
 
-    /// The lists that were signed before a change of key have the old one.
-    fn secret_for(&self, proof: &[u8]) -> anyhow::Result<[u8; 32]> {
+    /// The lists that were signed before a change of key have the old one. Without key proofs, only they say so.
+    fn secret_for(
+        &self,
+        proof: &[u8],
+        lists: Option<&Client>,
+        period: Period,
+    ) -> anyhow::Result<[u8; 32]> {
         let read = |path: &Path| config::read_key(path).map(|key| key.expose_seed());
-        let is_proved =
-            |secret| proof.get(16..48) == Some(&MontgomeryPoint::mul_base_clamped(secret).0);
+        let is_listed = |secret| {
+            let key = MontgomeryPoint::mul_base_clamped(secret).0;
+            // The oldest that is held stands for any before it.
+            let lists = lists.filter(|_| proof.is_empty()).map(Client::lists);
+            let list = lists.iter().flatten().find(|it| it.period() >= period);
+            proof.get(16..48) == Some(&key)
+                || list.is_some_and(|it| it.body().relays().any(|it| it.onion_key.0 == key))
+        };
         match read(&self.onion_key.with_added_extension("old")) {
-            Ok(old) if is_proved(old) => Ok(old),
+            Ok(old) if is_listed(old) => Ok(old),
             _ => Ok(read(&self.onion_key)?),
         }
     }
@@ -108,10 +145,34 @@ fn destination(request: &str, lists: Option<Client>) -> anyhow::Result<SocketAdd
 
 #[cfg(test)]
 mod tests {
-    use lanternway_format::testing::TestNetwork;
-    use lanternway_format::{Period, Timestamp};
+    use lanternway_format::Timestamp;
+    use lanternway_format::testing::{self, TestNetwork};
 
     use super::*;
+
+    #[test]
+    fn without_key_proofs_the_old_key_answers_while_the_list_has_it() {
+        let (folder, now) = (tempfile::tempdir().unwrap(), Timestamp::from_secs(60));
+        let [new, old] = [("onion.key", 1), ("onion.key.old", 2)].map(|(name, number)| {
+            let key = testing::key("onion", number);
+            config::create_key(&folder.path().join(name), &key).unwrap();
+            key.expose_seed()
+        });
+        let relay = Relay {
+            onion_key: folder.path().join("onion.key"),
+            proofs: PathBuf::new(),
+        };
+        let test = TestNetwork::new(now, Duration::from_secs(60));
+        for listed in [old, new] {
+            let mut entry = testing::entry(0);
+            entry.profile.onion_key.0 = MontgomeryPoint::mul_base_clamped(listed).0;
+            let list = test.sign(test.body(Period(1), None, vec![entry]));
+            let client = Client::builder(test.network.clone()).in_memory();
+            let lists = client.clock(move || now).holding(list).build().ok();
+            let secret = relay.secret_for(&[], lists.as_ref(), Period(1));
+            assert_eq!(secret.unwrap(), listed);
+        }
+    }
 
     #[test]
     fn an_errand_leads_only_to_a_directory_server() {
