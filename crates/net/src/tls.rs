@@ -6,7 +6,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use lanternway_format::Timestamp;
-use rustls::CertificateError::{ExpiredContext, NotValidYetContext};
+use rustls::CertificateError::ExpiredContext;
 use rustls::ClientConfig;
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
@@ -120,9 +120,6 @@ fn provider() -> Arc<CryptoProvider> {
 
 fn explain(error: io::Error) -> io::Error {
     let meaning = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-        Some(rustls::Error::InvalidCertificate(NotValidYetContext { .. })) => {
-            "its TLS certificate is refused as not valid yet, so this machine's clock is probably behind"
-        }
         Some(rustls::Error::InvalidCertificate(ExpiredContext { .. })) => {
             "its TLS certificate is refused as expired, so the mirror must renew it, unless this machine's clock is ahead"
         }

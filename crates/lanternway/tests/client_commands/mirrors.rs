@@ -414,7 +414,7 @@ fn a_certificate_is_judged_by_the_clients_clock_and_by_roots_as_they_were_saved(
 
 #[test]
 #[ignore = "needs nginx, Varnish and OpenSSL"]
-fn a_new_certificate_is_taken_once_a_list_has_proved_the_clock_slow() {
+fn a_slow_clock_takes_a_new_certificate_with_or_without_a_list() {
     let site = Site::new(HOUR);
     let folder = site.folder.path();
     make_certificates(folder);
@@ -430,9 +430,9 @@ fn a_new_certificate_is_taken_once_a_list_has_proved_the_clock_slow() {
             .clock(|| system_time() - HOUR * 2)
     };
     let runtime = Runtime::new().unwrap();
-    let cold = runtime.block_on(client().build().unwrap().refresh());
-    let error = cold.unwrap_err().to_string();
-    assert!(error.contains("clock is probably behind"), "{error}");
+    let cold = client().build().unwrap();
+    let refreshed = runtime.block_on(cold.refresh());
+    assert_eq!(cold.newest_period(), Some(Period(10)), "{refreshed:?}");
     let later = site.test.body(Period(12), None, vec![entry(0)]);
     let client = client().holding(site.test.sign(later)).build().unwrap();
     // That list isn't valid yet, but the mirror has been heard.

@@ -2,6 +2,9 @@
 //!
 //! `openssl req -x509` marks a self-signed certificate as an authority's. Rustls refuses that from a server, even if the
 //! user has named it as a root, while OpenSSL and Go take it.
+//!
+//! It also takes one that isn't valid *yet*. A client's clock may be far behind, and only a list can show that. Such a
+//! certificate proves what it will prove later, and a slow clock lets expired ones pass in any case.
 
 use std::sync::Arc;
 
@@ -38,6 +41,11 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         match self.usual.verify_server_cert(own, chain, name, ocsp, now) {
+            // Each step passes the start of one certificate, so this ends.
+            Err(Error::InvalidCertificate(CertificateError::NotValidYetContext {
+                not_before,
+                ..
+            })) if not_before > now => self.verify_server_cert(own, chain, name, ocsp, not_before),
             // Its dates have been checked by then.
             Err(Error::InvalidCertificate(CertificateError::Other(cause)))
                 if cause.0.downcast_ref() == Some(&webpki::Error::CaUsedAsEndEntity) =>
@@ -96,7 +104,7 @@ KzWIqTicMZXmrTaQSVIVI5jO9Tc64PiKccWcEGSwss/w9Qs=
 ";
 
     #[test]
-    fn a_root_that_a_server_shows_as_its_own_must_be_in_date() {
+    fn a_root_that_a_server_shows_as_its_own_may_be_early_but_not_expired() {
         let root = CertificateDer::from_pem_slice(SELF_SIGNED.as_bytes()).unwrap();
         let verifier = Verifier::new(vec![root.clone()], crate::tls::provider()).unwrap();
         let is_taken_at = |seconds| {
@@ -105,6 +113,9 @@ KzWIqTicMZXmrTaQSVIVI5jO9Tc64PiKccWcEGSwss/w9Qs=
             (verifier.verify_server_cert(&root, &[], &name, &[], now)).is_ok()
         };
         let times = [1_790_000_000, 1_800_000_000, 1_810_000_000];
-        assert_eq!(times.map(is_taken_at), [false, true, false]);
+        assert_eq!(times.map(is_taken_at), [true, true, false]);
+        let (other, early) = ("b.test".try_into().unwrap(), Duration::ZERO);
+        let early = UnixTime::since_unix_epoch(early);
+        assert!((verifier.verify_server_cert(&root, &[], &other, &[], early)).is_err());
     }
 }
