@@ -33,7 +33,7 @@ impl Transport for NoErrands {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
         Box::pin(async {
             match self.carries_datagrams() || self.0.in_use().is_ok() {
-                true => self.transport().connect(server).await,
+                true => self.transport().connect_to_wait(server).await,
                 false => Err(io::ErrorKind::NotConnected.into()),
             }
         })

@@ -28,7 +28,7 @@ pub(crate) async fn connect(
 ) -> Result<Box<dyn Stream>, Offence> {
     let endpoints: Vec<_> = endpoints(server).collect();
     let attempts = (0..endpoints.len()).map(|index| match leaving {
-        Leaving::Close => transport.connect(&endpoints[index]),
+        Leaving::Close => transport.connect_to_wait(&endpoints[index]),
         Leaving::Reset => transport.connect_tentatively(&endpoints[index]),
     });
     race::first(attempts, patience).await.map_err(unreachable)

@@ -105,6 +105,12 @@ impl Transport for Tcp {
         }))
     }
 
+    fn connect_to_wait<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        Box::pin(reach_any(server, |to| async move {
+            Ok(Box::new(Tentative::patient(Self::open(None, to).await?)) as _)
+        }))
+    }
+
     fn connect_as<'a>(&'a self, own: IpAddr, server: &'a Endpoint) -> Connecting<'a> {
         Box::pin(async move {
             let addresses = resolve(server).await?;

@@ -3,17 +3,34 @@
 //! After a close, the kernel goes on repeating an unacknowledged request for minutes. A crowd's repeats fill the
 //! servers' inbound links, and the few that arrive are answered for nobody.
 //! See `journal/speed/resetting-abandoned-streams.md`.
+//!
+//! One that is given up after a sleep ends without a word. The machine may have woken behind another address, and the
+//! last packet would show the server that both are one client.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use lanternway_format::Timestamp;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+
+use crate::{datagram::WATCH_LEASE, system_time};
 
 pub(crate) struct Tentative {
     stream: TcpStream,
     was_answered: bool,
+    /// By a clock that goes on while the machine sleeps.
+    last_heard: Timestamp,
+}
+
+impl Tentative {
+    /// It is closed though nothing has come, so that its server learns of that.
+    pub fn patient(stream: TcpStream) -> Self {
+        let mut stream = Self::from(stream);
+        stream.was_answered = true;
+        stream
+    }
 }
 
 impl From<TcpStream> for Tentative {
@@ -21,13 +38,20 @@ impl From<TcpStream> for Tentative {
         Self {
             stream,
             was_answered: false,
+            last_heard: system_time(),
         }
     }
 }
 
 impl Drop for Tentative {
     fn drop(&mut self) {
-        if !self.was_answered {
+        // No server waits for that long, so none misses the packet. It dies at the first router.
+        let has_slept = system_time().since(self.last_heard) > WATCH_LEASE;
+        if has_slept {
+            let socket = socket2::SockRef::from(&self.stream);
+            let _only_one_applies = (socket.set_ttl_v4(1), socket.set_unicast_hops_v6(1));
+        }
+        if has_slept || !self.was_answered {
             let _or_else_it_is_closed = self.stream.set_zero_linger();
         }
     }
@@ -40,7 +64,9 @@ impl AsyncRead for Tentative {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
-        self.was_answered |= poll.is_ready();
+        if poll.is_ready() {
+            (self.was_answered, self.last_heard) = (true, system_time());
+        }
         poll
     }
 }
@@ -72,5 +98,18 @@ impl AsyncWrite for Tentative {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[tokio::test]
+async fn the_last_packet_after_a_sleep_passes_no_router() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    for sleep in [std::time::Duration::ZERO, 2 * WATCH_LEASE] {
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let mut held = Tentative::patient(stream.unwrap());
+        let same = socket2::SockRef::from(&held.stream).try_clone().unwrap();
+        held.last_heard = held.last_heard - sleep;
+        drop(held);
+        assert_eq!(same.ttl_v4().unwrap() == 1, !sleep.is_zero());
     }
 }

@@ -31,6 +31,12 @@ pub trait Transport: Send + Sync {
         self.connect(server)
     }
 
+    /// As [`connect`](Self::connect), for a request that the server holds. If the stream is dropped after the machine
+    /// has slept, the server needn't learn of that. By default it is like any other.
+    fn connect_to_wait<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        self.connect(server)
+    }
+
     /// Waits for what this host must do before it can connect, such as looking a name up. That time
     /// is not held against the server. By default there is nothing to do.
     fn prepare<'a>(&'a self, _server: &'a Endpoint) -> Preparing<'a> {
