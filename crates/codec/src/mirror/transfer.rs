@@ -92,15 +92,23 @@ impl<'a, F: Folder> Visit<'a, F> {
         }
     }
 
+    /// A reply that breaks off is resumed at once. Nothing is kept for a later visit, which it would mark.
     pub async fn get(&mut self, path: &str, route: Route) -> Result<Vec<u8>, Error<F::Error>> {
-        self.open(path, route, 0).await?;
-        let mut bytes = Vec::new();
-        while self.folder.read(&mut bytes).await.map_err(Error::Folder)? {
-            if bytes.len() > MAX_PART_BYTES {
-                return Err(Flaw::TooLarge(MAX_PART_BYTES).at(path));
+        let (mut bytes, mut is_first) = (Vec::new(), true);
+        loop {
+            let enough = (self.open_rest(path, route, &mut bytes, &mut is_first)).await?;
+            loop {
+                match self.folder.read(&mut bytes).await {
+                    _ if bytes.len() > MAX_PART_BYTES => {
+                        return Err(Flaw::TooLarge(MAX_PART_BYTES).at(path));
+                    }
+                    Ok(true) => {}
+                    Ok(false) => return Ok(bytes),
+                    Err(_) if bytes.len() >= enough => break,
+                    Err(error) => return Err(Error::Folder(error)),
+                }
             }
         }
-        Ok(bytes)
     }
 
     pub async fn snapshot(&mut self, snapshot: Snapshot) -> Result<Vec<u8>, Error<F::Error>> {
@@ -138,21 +146,35 @@ impl<'a, F: Folder> Visit<'a, F> {
         bytes.reserve_exact(snapshot.length.saturating_sub(bytes.len()));
         let mut is_first = true;
         while bytes.len() < snapshot.length {
-            let is_range = self.open(&snapshot.path(), route, bytes.len()).await?;
-            if !is_range {
-                bytes.clear();
-            }
-            let enough = bytes.len() + LEAST_PROGRESS_BYTES;
-            // A server that ignores ranges would start again for ever.
-            let may_resume = std::mem::take(&mut is_first) || is_range;
+            let path = snapshot.path();
+            let enough = (self.open_rest(&path, route, &mut bytes, &mut is_first)).await?;
             match self.read_rest(snapshot, &mut bytes).await {
                 Ok(()) => break,
-                Err(_) if may_resume && bytes.len() >= enough => {}
+                Err(_) if bytes.len() >= enough => {}
                 Err(error) => return Err(Error::Folder(error)),
             }
         }
         self.folder.keep(snapshot.name(), &[]);
         Ok(bytes)
+    }
+
+    /// Asks for what follows `bytes`. Returns how long they must have grown for a broken reply to be resumed.
+    async fn open_rest(
+        &mut self,
+        path: &str,
+        route: Route,
+        bytes: &mut Vec<u8>,
+        is_first: &mut bool,
+    ) -> Result<usize, Error<F::Error>> {
+        let is_range = self.open(path, route, bytes.len()).await?;
+        if !is_range {
+            bytes.clear();
+        }
+        // A server that ignores ranges would start again for ever.
+        Ok(match std::mem::take(is_first) || is_range {
+            true => bytes.len() + LEAST_PROGRESS_BYTES,
+            false => usize::MAX,
+        })
     }
 
     async fn read_rest(&mut self, snapshot: Snapshot, bytes: &mut Vec<u8>) -> Result<(), F::Error> {

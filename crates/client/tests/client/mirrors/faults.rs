@@ -162,3 +162,28 @@ async fn the_worst_mirror_draws_just_the_stated_number_of_requests() {
     client.build().unwrap().refresh().await.unwrap_err();
     assert_eq!(scene.net.a.take_paths().len(), 72);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_path_that_breaks_each_connection_only_slows_deltas_and_an_annex() {
+    let scene = Scene::with(&[], |body| {
+        for entry in body
+            .entries
+            .iter_mut()
+            .skip(body.period.0 as usize % 20)
+            .step_by(20)
+        {
+            entry.profile.onion_key.0 =
+                lanternway_format::Digest::of_value(&(body.period, entry.id())).0;
+        }
+    });
+    scene.publish(100);
+    for name in ["list-3", "annex-new"] {
+        let length = scene.net.a.state().files[&format!("v1/list/100/{name}.bin")].len();
+        assert!(length > 6000, "{name}: {length}");
+    }
+    scene.net.a.state().breaks_after = Some(5000);
+    let client = scene.from(&[A]).holding(scene.list(97)).build().unwrap();
+    let got = client.refresh().await.unwrap();
+    assert_eq!(outcome(&got), (100, Via::Delta));
+    client.with_annex(&got.directory, None).await.unwrap();
+}
