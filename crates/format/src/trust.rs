@@ -167,12 +167,15 @@ impl Trust {
     }
 
     /// Whether this document is void. Operators may undo a voiding, so one that was surely signed since then is not:
-    /// the newest's child, or one that is higher than any from before the voiding can be.
+    /// the newest's child, or one that is higher than any of its period from before the voiding can be.
     pub fn voids<E>(&self, body: &Body<E>) -> bool {
-        let is_later = body.parent.is_some() && body.parent == self.newest()
-            || body.height > self.height
-                && self.voidings.counted_height(body.period, body.height) == body.height;
-        self.network.is_void(body.period) || self.is_void(body.period) && !is_later
+        let is_later = || {
+            let so_far = self.voidings.until(body.period);
+            body.parent.is_some() && body.parent == self.newest()
+                || body.height > self.height
+                    && so_far.counted_height(body.period, body.height) == body.height
+        };
+        self.network.is_void(body.period) || self.is_void(body.period) && !is_later()
     }
 
     /// Checks that a document revokes only keys below one that the seat's identity key has certified.

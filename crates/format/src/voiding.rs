@@ -24,6 +24,19 @@ impl Voidings {
         since.fold(height, Height::min)
     }
 
+    /// The runs without their periods after `period`, since a document rests on none of those.
+    pub(crate) fn until(&self, period: Period) -> Self {
+        let mut runs = BTreeMap::new();
+        for (void, since) in self.0.iter().filter(|it| it.0.first <= period) {
+            let (first, last) = (void.first, void.last.min(period));
+            // Two runs may have become one, though each can have had its own documents.
+            if runs.insert(VoidPeriods { first, last }, *since).is_some() {
+                return self.clone();
+            }
+        }
+        Self(runs)
+    }
+
     /// A higher batch is surely from after the voiding at this height. Each void period had at most one document.
     /// A batch may lead those, and the true chain may have passed over a few of its own.
     ///
