@@ -12,7 +12,7 @@ use crate::pins::Pins;
 use crate::time::Clock;
 use crate::{Client, Mirror, Progress, Reach, Roots, Router, Source};
 use crate::{
-    client::{Carrier, Routed, Settings},
+    client::{Carrier, Routed, Routing, Settings},
     derived::Derivations,
     save_queue::Spawn,
 };
@@ -35,6 +35,7 @@ impl Builder {
             network,
             transport: Arc::new(Direct),
             errands: Arc::default(),
+            routing: Routing::default(),
             policy: Policy::default(),
             clock: Clock::new(Arc::new(system_time)),
             checks_clock: false,
@@ -50,6 +51,7 @@ impl Builder {
             first: None,
             on_progress: Box::new(drop),
             spawn: crate::waiting::new_thread,
+            #[cfg(feature = "testing")]
             blocks_on_saves: false,
         };
         Self {
@@ -79,6 +81,7 @@ impl Builder {
     /// [`Policy::TUNNELLED`].
     pub fn transport(mut self, transport: impl Transport + 'static) -> Self {
         self.settings.transport = Arc::new(transport);
+        self.settings.routing = Routing::Transport;
         self
     }
 
@@ -96,7 +99,13 @@ impl Builder {
 
     fn routed(self, carrier: Carrier) -> Self {
         let errands = self.settings.errands.clone();
-        (self.transport(Routed { errands, carrier })).policy(Policy::TUNNELLED)
+        let routing = match carrier {
+            Carrier::Router(_) => Routing::Router,
+            Carrier::Proxy(_) => Routing::Proxy,
+        };
+        let mut builder = self.transport(Routed { errands, carrier });
+        builder.settings.routing = routing;
+        builder.policy(Policy::TUNNELLED)
     }
 
     /// Sets the patience and the limits of each download.
@@ -165,9 +174,8 @@ impl Builder {
         self
     }
 
-    /// Saves on the caller's thread, so that a test in virtual time follows from its seed. A stalled disk then stops the
-    /// program, so it is for tests alone. See `journal/bugs/a-begun-block-was-taken-back.md`.
-    #[doc(hidden)]
+    /// Saves on the caller's thread, so that a test in virtual time follows from its seed.
+    #[cfg(feature = "testing")]
     pub fn blocking_on_saves(mut self) -> Self {
         self.settings.blocks_on_saves = true;
         self

@@ -22,7 +22,7 @@ use crate::{
     save_queue::Queue,
     saved::{Saved, extent_of},
 };
-pub(crate) use errand::{Carrier, Routed};
+pub(crate) use errand::{Carrier, Routed, Routing};
 pub use errand::{Errand, ErrandError, ErrandGuard, Router};
 use lanternway_download::{Caches, Prefix};
 pub(crate) use settings::Settings;
@@ -81,7 +81,7 @@ pub(crate) struct Held {
     pub next_reach: Reach,
     pub doubts: Doubts,
     /// The latest period of which a list was given up.
-    latest_forsaken: Option<Period>,
+    pub latest_forsaken: Option<Period>,
     /// The documents after this period have been given up, and their files are still to be removed.
     pub forsaken_after: Option<Period>,
     /// The base of a plain delta that broke off. That comes in one reply, which a link that cuts connections never passes.
@@ -110,8 +110,12 @@ impl Client {
             keeps_whole_base,
             whole_base,
             splits,
+            is_routed,
         } = found;
-        settings.clock.note_expiry(expired);
+        settings.errands.recall(is_routed);
+        // A void list may have expired by a false time, and its note would bar all true ones before it.
+        let true_expiry = expired.filter(|it| !settings.network.is_void(*it));
+        settings.clock.note_expiry(true_expiry);
         settings.store = store;
         let is_base = |it: &LeanDocument| memory.base == Base::Earlier(Some(it.period()));
         let mut earlier_base = given.clone().filter(is_base).or(earlier_base);
@@ -152,7 +156,7 @@ impl Client {
             lists,
             shown: Lists::default(),
             saved_in_use: None,
-            saved_expiry: expired,
+            saved_expiry: true_expiry,
             is_asked: false,
             saves: Queue::default(),
             earlier_base,

@@ -33,6 +33,7 @@ pub(crate) struct Found {
     /// It is read only if a map has taken the list's place.
     pub whole_base: Option<LeanDocument>,
     pub splits: Splits,
+    pub is_routed: bool,
 }
 
 impl Found {
@@ -99,6 +100,7 @@ impl Found {
             bucket: store.load_bucket(),
             expired: store.load_expiry(),
             splits: store.load_splits(trust),
+            is_routed: store.load_routed(),
             store: Some(store),
         })
     }

@@ -79,14 +79,16 @@ impl Client {
         }
         // What servers said before the top says nothing of the new period. Once is enough, or a link
         // that takes a period for a list would never be done.
-        let is_outrun = |report: &Report| {
+        let heard_until = |report: &Report| {
             let was_answered = match report.outcome {
                 Outcome::Current => true,
                 Outcome::Exhausted => report.stale_answers() > 0,
                 Outcome::TimedOut => false,
             };
-            was_answered && Some(present().wanted) > report.held.max(Some(first.wanted))
+            (report.held.max(Some(first.wanted))).filter(|_| was_answered)
         };
+        let is_outrun =
+            |report: &Report| heard_until(report).is_some_and(|it| present().wanted > it);
         let go_on = |via: Via, report| async move {
             let (later_via, later) = self.download_from_any(present(), None).await;
             (via.max(later_via), joined(report, later))
@@ -96,6 +98,8 @@ impl Client {
             (via, report) = go_on(via, report).await;
         }
         let (newest, wanted) = (self.newest_period(), present().wanted);
+        // A pause may come at any step, and outlast the list that the servers had.
+        let wanted = heard_until(&report).map_or(wanted, |it| it.min(wanted));
         let refresh = match self.conclude(via, report, began).await {
             // The save alone can take seconds.
             Ok(refresh) if !has_gone_on && is_outrun(&refresh.report) => {
@@ -218,7 +222,9 @@ impl Client {
         };
         let _ = self.save_with(draw).await;
         let guards_before = self.held().memory.directory_guards.clone();
-        let mut guards = guards_before.clone();
+        let passing = self.passing_guards();
+        let is_passing = passing.is_some();
+        let mut guards = passing.unwrap_or_else(|| guards_before.clone());
         let prefix = self.held().prefix.clone();
         let (base, newest) = (&assembler.base, assembler.newest);
         let held_bytes =
@@ -282,7 +288,9 @@ impl Client {
                 total_bytes: Some(total),
             });
         }
-        {
+        if is_passing {
+            report.unheard_guards.clear();
+        } else {
             let stored = &mut self.held().memory.directory_guards;
             if *stored != guards_before {
                 guards.join(stored);
@@ -401,13 +409,18 @@ impl Client {
 
     /// Saves, and gives the list that is then in use.
     ///
-    /// A clock that is a moment slow at the top of the period should cost that moment, not a refusal.
+    /// A clock that is a moment slow at the top of the period should cost that moment, not a refusal or a stale list.
     async fn directory_soon(&self) -> (Result<Directory, Unusable>, Option<FileError>) {
         let mut saved = self.save().await;
-        if let Err(Unusable::Age(AgeError::NotYetValid { from, now, .. })) = self.directory()
-            && from.since(now) <= MAX_WAIT_FOR_VALIDITY
-        {
-            sleep(from.since(now) + Duration::from_millis(2)).await;
+        let wait = match self.directory() {
+            Err(Unusable::Age(AgeError::NotYetValid { from, now, .. })) => Some(from.since(now)),
+            Ok(in_use) if in_use.is_stale() => (self.newest_period())
+                .filter(|it| *it > in_use.period())
+                .map(|it| self.schedule().valid_after(it).since(self.now())),
+            _ => None,
+        };
+        if let Some(wait) = wait.filter(|it| *it <= MAX_WAIT_FOR_VALIDITY) {
+            sleep(wait + Duration::from_millis(2)).await;
             saved = self.save().await;
         }
         (self.directory(), saved.err())

@@ -29,6 +29,7 @@ impl Client {
     pub(crate) fn save_here(&self, saved: &mut Saved) -> Result<(), FileError> {
         self.save_turns();
         if let Some(store) = &self.0.settings.store {
+            self.errands().save(store);
             // The rest of the save meets any failure again.
             let _ = self.save_without_lock(saved, store);
         }

@@ -1,19 +1,21 @@
 //! Sleeping until a time of day, without waking to look at the clock.
 //!
 //! Timers stand still while a machine sleeps, and ignore a clock that is set. Three things end a sleep after that: the
-//! system's word, where it gives one; any use of the client, since each reads the clock; and a rare look of its own.
+//! system's word, where it gives one; any use of the client, since each reads the clock; and a look of its own.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use lanternway_format::Timestamp;
-use lanternway_net::time::{clock_jump, sleep};
+use lanternway_net::time::{TELLS_OF_JUMPS, clock_jump, sleep};
 
 use crate::Client;
 
-/// A client that nobody tells and nobody uses is then late by a twelfth of a period at most.
+/// Where the system should tell and doesn't, a client that nobody uses is late by a twelfth of a period at most.
 const LOOKS_PER_PERIOD: u32 = 12;
 const MIN_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// Other systems never tell. There only a look ends the wait, and a phone stops an app that is out of sight anyway.
+const MAX_UNTOLD_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Client {
     /// Waits until [`now`](Self::now) has reached `time`.
@@ -25,7 +27,7 @@ impl Client {
 
     /// Sleeps for as long as `due` names a time to look again. It is also asked after each save.
     pub(crate) async fn sleep_while(&self, mut due: impl FnMut(Timestamp) -> Option<Timestamp>) {
-        let interval = (self.schedule().length / LOOKS_PER_PERIOD).max(MIN_LOOK_INTERVAL);
+        let interval = look_interval(self.schedule().length, TELLS_OF_JUMPS);
         loop {
             let (gained, jumped) = (self.0.gained.notified(), self.0.settings.clock.jumped());
             let now = self.now();
@@ -49,4 +51,18 @@ impl Client {
         }
         std::future::pending().await
     }
+}
+
+fn look_interval(period: Duration, is_told: bool) -> Duration {
+    let interval = (period / LOOKS_PER_PERIOD).max(MIN_LOOK_INTERVAL);
+    match is_told {
+        true => interval,
+        false => interval.min(MAX_UNTOLD_INTERVAL),
+    }
+}
+
+#[test]
+fn a_client_that_is_never_told_of_a_sleep_notices_it_within_seconds() {
+    let intervals = [false, true].map(|it| look_interval(Duration::from_secs(3600), it));
+    assert_eq!(intervals.map(|it| it.as_secs()), [5, 300]);
 }

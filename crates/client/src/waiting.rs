@@ -118,7 +118,9 @@ impl Client {
             ticket: ticket.clone(),
         });
         let settings = &self.0.settings;
-        if settings.store.is_none() || settings.blocks_on_saves || !spawn(job.clone()) {
+        #[cfg(feature = "testing")]
+        let spawn = |job| !settings.blocks_on_saves && spawn(job);
+        if settings.store.is_none() || !spawn(job.clone()) {
             job.run();
         }
         ticket

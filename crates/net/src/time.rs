@@ -13,6 +13,9 @@ mod jump;
 pub use jump::clock_jump;
 pub use system::*;
 
+/// Whether [`clock_jump`] can be ready on this system.
+pub const TELLS_OF_JUMPS: bool = cfg!(any(target_os = "android", target_os = "linux"));
+
 /// Never ready, since only Linux and Android are asked when their clocks jump.
 #[cfg(not(any(target_os = "android", target_os = "linux")))]
 pub fn clock_jump() -> impl Future<Output = ()> {

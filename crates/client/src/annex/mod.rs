@@ -2,6 +2,7 @@
 
 mod request;
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -12,11 +13,11 @@ use lanternway_download::{Caches, Guards, Server, SizeLimit};
 use lanternway_format::{AgeError, AnyDocument as _, Document, LeanDocument, Period};
 use lanternway_net::Endpoint;
 use lanternway_net::http::HttpError;
-use lanternway_net::time::{Instant, timeout_at};
+use lanternway_net::time::{Instant, timeout, timeout_at};
 use tokio::sync::Notify;
 
 use self::request::{AnnexRequest, Fault};
-use crate::{Client, Directory};
+use crate::{Client, Directory, Mirror};
 
 /// After a silence of this many patiences the next server is asked too: 2 s, or 18 s with a proxy.
 pub(crate) const SILENT_PATIENCES: u32 = 6;
@@ -73,36 +74,56 @@ impl Client {
             let fault = "none was asked, as later lists have taken this one's place";
             return Err(AnnexError::of(fault));
         }
-        let mut faults = Vec::new();
-        self.forget_sealed_guesses();
-        let [first, last] = self.held().mirrors.for_annex();
-        let whole = match self
-            .annex_from_mirrors(&first, document, base, &mut faults)
-            .await
-        {
-            Some(whole) => whole,
-            None => {
-                let caches = Arc::new(self.caches(Some(document)));
-                let servers = self.annex_servers(&caches, document.period()).await;
-                let mut pathless = Vec::new();
-                match self
-                    .ask_in_turn(servers, &caches, document, base, faults, &mut pathless)
-                    .await
-                {
-                    Ok(whole) => whole,
-                    Err(mut error) => {
-                        let mut guessed = self.guess_mirrors(|it| pathless.contains(it));
-                        guessed.retain(|it| !first.contains(it));
-                        let last = [guessed, last].concat();
-                        let whole =
-                            self.annex_from_mirrors(&last, document, base, &mut error.faults);
-                        whole.await.ok_or(error)?
-                    }
-                }
-            }
-        };
+        let whole = self.annex_from_any(document, base).await?;
         directory.document().map_err(AnnexError::of_age)?;
         Ok(whole)
+    }
+
+    /// Asks mirrors and the servers in turn. As among servers, a slow one is joined by the next.
+    async fn annex_from_any(
+        &self,
+        list: &LeanDocument,
+        base: Option<&Document>,
+    ) -> Result<Document, AnnexError> {
+        self.forget_sealed_guesses();
+        let [first, last] = self.held().mirrors.for_annex();
+        // `None` stands for the servers.
+        let sources = (first.iter().cloned().map(Some)).chain([None]);
+        let mut waiting = VecDeque::from_iter(sources.chain(last.into_iter().map(Some)));
+        let (mut open, mut faults) = (Vec::new(), Vec::new());
+        loop {
+            let next = waiting.pop_front();
+            // Three servers have had their try by then. The time doubles, since the slow link may be the client's.
+            let doublings = open.len().min(8) + 2 * usize::from(next == Some(None));
+            let patience = SLOW * (1 << doublings);
+            open.extend(next.map(|it| Box::pin(self.annex_from(it, list, base))));
+            let (error, mut guessed) = match timeout(patience, next_to_end(&mut open)).await {
+                Err(_) => continue,
+                Ok(None) => return Err(AnnexError { faults }),
+                Ok(Some(Ok(whole))) => return Ok(whole),
+                Ok(Some(Err(failure))) => failure,
+            };
+            faults.extend(error.faults);
+            guessed.retain(|it| !first.contains(it));
+            waiting = guessed.into_iter().map(Some).chain(waiting).collect();
+        }
+    }
+
+    /// A failure comes with the servers that may be mirrors.
+    async fn annex_from(
+        &self,
+        mirror: Option<Mirror>,
+        list: &LeanDocument,
+        base: Option<&Document>,
+    ) -> Result<Document, (AnnexError, Vec<Mirror>)> {
+        if let Some(mirror) = mirror {
+            let whole = self.annex_from_mirror(&mirror, list, base).await;
+            return whole.map_err(|it| (AnnexError::of(format!("{mirror}: {it}")), Vec::new()));
+        }
+        let (caches, mut pathless) = (Arc::new(self.caches(Some(list))), Vec::new());
+        let servers = self.annex_servers(&caches, list.period()).await;
+        let whole = (self.ask_in_turn(servers, &caches, list, base, &mut pathless)).await;
+        whole.map_err(|error| (error, self.guess_mirrors(|it| pathless.contains(it))))
     }
 
     /// As in a download, guards are stored before they are used.
@@ -124,10 +145,9 @@ impl Client {
         caches: &Caches,
         document: &LeanDocument,
         base: Option<&Document>,
-        mut faults: Vec<String>,
         pathless: &mut Vec<Endpoint>,
     ) -> Result<Document, AnnexError> {
-        let (mut servers, mut open) = (servers.into_iter(), Vec::new());
+        let (mut servers, mut open, mut faults) = (servers.into_iter(), Vec::new(), Vec::new());
         let (mut limit, heard) = (
             SizeLimit::new(caches, document.text_bytes()),
             Arc::new(Notify::new()),

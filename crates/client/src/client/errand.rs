@@ -10,11 +10,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use lanternway_download::Guards;
-use lanternway_format::{LeanBody, LeanEntry, Network, Period, PublicKey};
+use lanternway_format::{LeanBody, LeanEntry, Network, Period, PublicKey, Seat};
 use lanternway_net::{Connecting, Endpoint, Transport};
 
 use super::{Shared, turns::Turns};
-use crate::{Client, Directory, path_guards::MAX_TRIED};
+use crate::{Client, Directory, path_guards::MAX_TRIED, store::Store};
 
 /// Opens the client's connections through the network. Give each a circuit that carries nothing else.
 pub trait Router: Send + Sync {
@@ -141,9 +141,33 @@ pub(crate) struct Errands {
     turns: Turns,
     /// How many connections have failed since one was made.
     failures: AtomicUsize,
+    /// Whether a proxy has ever asked for an errand, and so is a router, and whether the state folder says so.
+    has_proxy_asked: AtomicBool,
+    is_asking_stored: AtomicBool,
+}
+
+/// What opens the client's connections.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Routing {
+    #[default]
+    Transport,
+    Proxy,
+    Router,
 }
 
 impl Errands {
+    pub fn recall(&self, has_proxy_asked: bool) {
+        self.has_proxy_asked.store(has_proxy_asked, Relaxed);
+        self.is_asking_stored.store(has_proxy_asked, Relaxed);
+    }
+
+    /// If it fails, the next save tries again.
+    pub fn save(&self, store: &Store) {
+        if self.has_proxy_asked.load(Relaxed) && !self.is_asking_stored.load(Relaxed) {
+            (self.is_asking_stored).store(store.save_routed().is_ok(), Relaxed);
+        }
+    }
+
     pub fn serve(&self, client: &Client) {
         let _ = self.client.set(Arc::downgrade(&client.0));
     }
@@ -160,6 +184,7 @@ impl Client {
     /// proxy hasn't answered yet.
     pub fn errand_to(&self, server: &Endpoint) -> Result<Errand, ErrandError> {
         let open = self.errands().open().clone();
+        (self.errands().has_proxy_asked).fetch_or(!open.is_empty(), Relaxed);
         // The newest will be given up last.
         let mut orders = open.into_iter().rev();
         let found = orders.find(|it| it.upgrade().is_some_and(|it| it.server == *server));
@@ -172,6 +197,25 @@ impl Client {
 
     pub(crate) fn turns(&self) -> &Turns {
         &self.errands().turns
+    }
+
+    /// The directory guards and witnesses for one download, if its connections may be errands. No server sees the client
+    /// then, and the stored few would tell the first hop, or an impostor there, which client it is.
+    pub(crate) fn passing_guards(&self) -> Option<Guards> {
+        let has_errands = match self.0.settings.routing {
+            Routing::Transport => false,
+            Routing::Proxy => self.errands().has_proxy_asked.load(Relaxed),
+            Routing::Router => true,
+        };
+        let is_sure = || {
+            let was_answered = self.held().doubts.was_answered == Some(true);
+            was_answered && self.in_use().is_ok()
+        };
+        (has_errands && !is_sure()).then(|| {
+            let mut guards = Guards::default();
+            (self.0.settings.first.iter()).for_each(|it| guards.impose(it.clone()));
+            guards
+        })
     }
 
     fn guards_towards(&self, server: &Endpoint) -> Result<Vec<ErrandGuard>, ErrandError> {
@@ -218,11 +262,11 @@ impl Directory {
 }
 
 fn names_server(network: &Network, list: Option<&LeanBody>, server: &Endpoint) -> bool {
-    let successors = list
-        .iter()
-        .flat_map(|it| &it.handovers)
-        .map(|it| &it.member);
-    let members = network.founders().members().iter().chain(successors);
+    // The address of one that has been replaced may be anyone's by now.
+    let members = (network.founders().members().iter().zip(0..)).map(|(founder, seat)| {
+        let mut handovers = list.iter().flat_map(|it| &it.handovers);
+        (handovers.rfind(|it| it.seat == Seat(seat))).map_or(founder, |it| &it.member)
+    });
     let fallbacks = network.fallbacks_with(list);
     let mut urls = (members.map(|it| &it.url)).chain(fallbacks.iter().map(|it| &it.0));
     let caches = list.iter().flat_map(|it| it.caches());

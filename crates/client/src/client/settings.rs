@@ -6,7 +6,7 @@ use lanternway_download::Policy;
 use lanternway_format::Network;
 use lanternway_net::{Endpoint, Transport};
 
-use super::errand::Errands;
+use super::errand::{Errands, Routing};
 use crate::{
     Mirror, Progress, Roots, derived::Derivations, holding::Holding, pins::Pins, save_queue::Spawn,
     store::Store, time::Clock,
@@ -16,6 +16,7 @@ pub(crate) struct Settings {
     pub network: Arc<Network>,
     pub transport: Arc<dyn Transport>,
     pub errands: Arc<Errands>,
+    pub routing: Routing,
     pub policy: Policy,
     pub clock: Clock,
     pub checks_clock: bool,
@@ -34,5 +35,6 @@ pub(crate) struct Settings {
     pub first: Option<Endpoint>,
     pub on_progress: Box<dyn Fn(Progress) + Send + Sync>,
     pub spawn: Spawn,
+    #[cfg(feature = "testing")]
     pub blocks_on_saves: bool,
 }

@@ -76,7 +76,9 @@ impl Client {
 
     pub(super) async fn ask_the_time(&self, caches: &Caches) -> Report {
         let (settings, policy) = (&self.0.settings, &self.0.settings.policy);
-        let mut guards = self.held().memory.directory_guards.witnesses_only();
+        let passing = self.passing_guards();
+        let stored = self.held().memory.directory_guards.clone();
+        let mut guards = passing.as_ref().unwrap_or(&stored).witnesses_only();
         let job = Job {
             policy: &Policy {
                 time_limit: policy.silence_limit,
@@ -85,10 +87,9 @@ impl Client {
             ..Job::new(caches, Some(LAST_PERIOD), LAST_PERIOD.next())
         };
         let report = download::run(job, &mut guards, &*settings.transport, &mut Nothing).await;
-        self.held()
-            .memory
-            .directory_guards
-            .keep_witnesses_of(guards);
+        if passing.is_none() {
+            (self.held().memory.directory_guards).keep_witnesses_of(guards);
+        }
         report
     }
 }

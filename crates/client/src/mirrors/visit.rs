@@ -72,46 +72,33 @@ impl Client {
         }
     }
 
-    /// Adds to `faults` what each mirror did that gave none.
-    pub(crate) async fn annex_from_mirrors(
+    pub(crate) async fn annex_from_mirror(
         &self,
-        mirrors: &[Mirror],
+        mirror: &Mirror,
         list: &LeanDocument,
         base: Option<&Document>,
-        faults: &mut Vec<String>,
-    ) -> Option<Document> {
-        let (trust, lease) = (
-            Trust::new(self.0.settings.network.clone()),
-            Lease::default(),
-        );
+    ) -> Result<Document, String> {
         // The request names the period, which beyond a lag of one is more than the bucket.
         let is_hidden = list.period().next() < self.schedule().period_at(self.now())
             && self.held().mirrors.first_list != Some(list.id())
             && !self.is_stale_news(list);
+        if is_hidden {
+            return Err("it wasn't asked, as it would learn how old the list is".into());
+        }
         // A base would show that the client held the parent.
         let base = base.filter(|_| !self.is_stale_news(list));
-        for url in mirrors {
-            if is_hidden {
-                faults.push(format!(
-                    "{url}: it wasn't asked, as it would learn how old the list is"
-                ));
-                continue;
-            }
-            let reader = &mut Reader::new(self, url, &lease);
-            let annex = pin!(mirror::annex(
-                reader,
-                &trust,
-                list,
-                base,
-                crate::random::random()
-            ));
-            match unless_mishap(annex).await {
-                Ok(Ok(whole)) => return Some(whole),
-                Ok(Err(error)) => faults.push(format!("{url}: {error}")),
-                Err(mishap) => faults.push(format!("{url}: {mishap}")),
-            }
+        let (trust, lease) = (
+            Trust::new(self.0.settings.network.clone()),
+            Lease::default(),
+        );
+        let (reader, nonce) = (
+            &mut Reader::new(self, mirror, &lease),
+            crate::random::random(),
+        );
+        match unless_mishap(pin!(mirror::annex(reader, &trust, list, base, nonce))).await {
+            Ok(whole) => whole.map_err(|error| error.to_string()),
+            Err(mishap) => Err(mishap.to_string()),
         }
-        None
     }
 }
 
@@ -150,7 +137,7 @@ impl<'a> Reader<'a> {
             }
             None => None,
         };
-        let first_form = if asking.may_ask_for_map {
+        let first_form = if asking.may_ask_for_map && !self.has_begun_whole_list() {
             Form::Map
         } else {
             Form::List
@@ -233,6 +220,17 @@ impl<'a> Reader<'a> {
         name.0[MIRROR_BYTES..].copy_from_slice(&snapshot.0[MIRROR_BYTES..]);
         name.0[MIRROR_BYTES] = (self.form == Form::Map).into();
         name
+    }
+
+    /// Whether this mirror was asked for more than the map before, and has begun to send it. No other source is told so.
+    fn has_begun_whole_list(&self) -> bool {
+        let held = self.client.held();
+        let own = &Digest::of_value(&self.mirror.to_string()).0[..MIRROR_BYTES];
+        let is_own_list =
+            |it: &Prefix| it.outline.0.starts_with(own) && it.outline.0[MIRROR_BYTES] == 0;
+        self.client.0.settings.holding.is_whole
+            && held.base().is_none()
+            && held.prefix.as_ref().is_some_and(is_own_list)
     }
 
     /// Forgets the start that this mirror has sent, of whichever snapshot.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `guards`, `guard-addresses`, `guard-periods`, `guard-pins` | The [guards] |
 //! | `guard-turns` | Which of them runs the next errand |
+//! | `routed` | That the proxy is a router, which runs errands |
 //! | `split-N`, `split-N.unconfirmed` | A list that is kept as evidence |
 //! | `partial` | The [start of a download](partial) that was cut short |
 //! | `bucket`, `bucket-history` | What mirrors have been told of the list held, and what came of that |

@@ -13,6 +13,8 @@ const BUCKET_FILE: &str = "bucket";
 const BUCKET_HISTORY_FILE: &str = "bucket-history";
 /// While the folder has a list that was seen to have expired.
 const EXPIRY_FILE: &str = "expired";
+/// Once a proxy has asked for an [errand](crate::Errand).
+const ROUTED_FILE: &str = "routed";
 /// After a download that was cut short, and once one of the network's several mirrors has been asked.
 const SOURCES_FILE: &str = "sources";
 /// From a client's first [errand](crate::Errand) until it has a usable list.
@@ -48,6 +50,14 @@ impl Store {
 
     pub fn save_precedence(&self, precedence: &Precedence) -> Result<(), FileError> {
         self.save_note(SOURCES_FILE, precedence)
+    }
+
+    pub fn load_routed(&self) -> bool {
+        matches!(self.load_record(ROUTED_FILE), Ok(Some(true)))
+    }
+
+    pub fn save_routed(&self) -> Result<(), FileError> {
+        self.save_note(ROUTED_FILE, &true)
     }
 
     pub fn load_roster(&self) -> Result<Roster, FileError> {

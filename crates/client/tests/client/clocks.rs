@@ -284,6 +284,35 @@ async fn a_refresh_gets_the_new_list_whichever_look_at_the_clock_first_shows_the
     }
 }
 
+/// A pause can put so many periods between any two steps that the list which has just come has expired.
+#[tokio::test(start_paused = true)]
+async fn a_refresh_gets_a_list_whichever_look_at_the_clock_ends_a_long_pause() {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    let (world, links) = (World::new([address(0)]), Links::default());
+    for early_looks in 0.. {
+        let looks = Arc::new(AtomicUsize::new(0));
+        let [before, after] = [100, 110].map(|it| world.only(&world.document(it)));
+        let seen = looks.clone();
+        let content: crate::mock::Content = Arc::new(move |held| match seen.load(Relaxed) {
+            looks if looks <= early_looks => before(held),
+            _ => after(held),
+        });
+        links.put(0, Cache::new(&content, Honest));
+        let (time, counted) = (world.top_of(100) + ROUND_TRIP, looks.clone());
+        let clock =
+            move || time + PERIOD * 10 * u32::from(counted.fetch_add(1, Relaxed) >= early_looks);
+        let client = world.client().clock(clock).transport(links.clone());
+        if let Err(error) = client.build().unwrap().refresh().await {
+            panic!("after {early_looks} looks: {error}");
+        }
+        if looks.load(Relaxed) <= early_looks {
+            return;
+        }
+    }
+}
+
 /// The machine sleeps from period 97 to 100 just after it has begun a download, and the first server
 /// then gives it list 98.
 #[tokio::test(start_paused = true)]

@@ -390,6 +390,16 @@ async fn a_spare_guard_gets_the_errand_once_three_have_withheld_six_times() {
     assert_eq!(it.relays.reached().len(), 1);
 }
 
+/// Until then it sees what it would in an outage of all servers. See `docs/proven-limits.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no spare was tried")]
+async fn one_refresh_gets_past_three_guards_that_withhold() {
+    let it = Sleeper::new(true).await;
+    it.relays.log.lock().unwrap().withholding = it.guards.clone();
+    it.publish(300, true, &[]);
+    it.client.refresh().await.expect("no spare was tried");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_map_that_only_a_slow_clock_calls_usable_does_not_rule_out_errands() {
     let it = Sleeper::new(true).await;
@@ -407,4 +417,59 @@ async fn a_map_that_only_a_slow_clock_calls_usable_does_not_rule_out_errands() {
     }
     assert_eq!(client.newest_period(), Some(Period(300)));
     assert_eq!(it.relays.reached(), it.guards[..1]);
+}
+
+/// The same few at each waking would tell a guard, or an impostor there, which client it is.
+#[tokio::test(start_paused = true)]
+async fn errands_go_to_servers_that_are_drawn_anew() {
+    for is_proxy in [false, true] {
+        assert_errands_go_to_new_servers(is_proxy).await;
+    }
+}
+
+/// A router in another language, which the client knows only as a proxy.
+struct Proxy(Links, Arc<Mutex<Option<Client>>>);
+
+impl Transport for Proxy {
+    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        let client = self.1.lock().unwrap().clone().unwrap();
+        client.errand_to(server).unwrap().guards().unwrap();
+        self.0.connect(server)
+    }
+}
+
+async fn assert_errands_go_to_new_servers(is_proxy: bool) {
+    let (mut it, client) = (Sleeper::new(true).await, Arc::default());
+    let mut first_asked = std::collections::BTreeSet::new();
+    // By chance, all would go to one server less than once in 10^23 runs.
+    for period in (300..700).step_by(10) {
+        it.world.sleep_until(it.world.top_of(period)).await;
+        let builder = match is_proxy {
+            true => (it.builder()).proxy(Proxy(it.relays.links.clone(), Arc::clone(&client))),
+            false => it.builder(),
+        };
+        it.client = builder.build().unwrap();
+        *client.lock().unwrap() = Some(it.client.clone());
+        it.publish(period, true, &[]);
+        it.client.refresh().await.unwrap();
+        it.client.flush().await.unwrap();
+        let dialled = std::mem::take(&mut *it.relays.links.dialled.lock().unwrap());
+        first_asked.insert(format!("{:?}", dialled[0]));
+    }
+    assert!(first_asked.len() > 1, "{is_proxy}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_runs_no_errand_to_an_authority_that_has_been_replaced() {
+    let world = World::with([], |file| {
+        for (number, authority) in (10..).zip(&mut file.authorities) {
+            authority.url = format!("http://{}", address(number));
+        }
+    });
+    let list = world.test.lapsing_with_handover(Period(100));
+    let handover = list.body().handovers[0].clone();
+    let leaver = world.test.network.founders().member(handover.seat).unwrap();
+    let client = world.client().holding(list).build().unwrap();
+    let is_server = |url: &str| client.directory().unwrap().is_server(&url.parse().unwrap());
+    assert!(is_server(&handover.member.url) && !is_server(&leaver.url));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lanternway_client::{Builder, Client};
 use lanternway_format::testing::entry;
-use lanternway_format::{Document, Height, Period, Timestamp, VoidPeriods};
+use lanternway_format::{Document, Height, Network, Period, Timestamp, VoidPeriods};
 use tokio::time::sleep;
 
 use crate::scripted::*;
@@ -284,6 +284,40 @@ async fn a_list_that_the_clients_own_calls_void_is_refused_whatever_the_network_
     assert_eq!(refresh(&running).await.0, Some(112));
 }
 
+/// The client holds the list of period 100, which voids the periods from `first` to 9,000, and sleeps until period 120.
+/// Gives the period in use once the servers have offered a list of that, which is so much higher.
+async fn after_sleeping_into_a_voiding(first: u64, lists_since: u64) -> Option<u64> {
+    let stage = Stage::new(HOUR, FALLBACKS);
+    let body = |period| (stage.test).body(Period(period), None, (0..9).map(entry).collect());
+    let (mut voiding, mut later) = (body(100), body(120));
+    let (first, last) = (Period(first), Period(9000));
+    (voiding.voidings.0).insert(VoidPeriods { first, last }, voiding.height);
+    let mut parent = body(119);
+    parent.height = voiding.height.after(lists_since - 1);
+    let parent = stage.test.sign(parent);
+    (later.parent, later.height) = (Some(parent.id()), voiding.height.after(lists_since));
+    let client = stage.client().holding(stage.test.sign(voiding));
+    let client = client.build().unwrap();
+    stage.sleep_until(stage.top_of(120)).await;
+    stage.serve(FALLBACKS, &holding(&[&stage.test.sign(later)]), NO_QUEUE);
+    refresh(&client).await.0
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_is_too_high_for_a_void_one_of_its_period_shows_the_voiding_undone() {
+    assert_eq!(after_sleeping_into_a_voiding(115, 20).await, Some(120));
+    // One list for each of the six void periods so far.
+    assert_eq!(after_sleeping_into_a_voiding(115, 6).await, None);
+}
+
+/// Those lists are as high as void ones could be. See `docs/proven-limits.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the true list is refused")]
+async fn a_voiding_of_the_very_next_periods_is_seen_to_be_undone() {
+    let in_use = after_sleeping_into_a_voiding(101, 20).await;
+    assert_eq!(in_use, Some(120), "the true list is refused");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_corrected_clock_has_its_list_though_the_next_is_out_or_a_named_server_is_down() {
     for is_confined in [false, true] {
@@ -398,4 +432,48 @@ async fn a_named_server_that_echoes_a_clock_which_was_set_back_revives_no_list()
         let client = machine.builder().only(url(10).parse().unwrap());
         assert_eq!(refresh(&client.build().unwrap()).await.0, None);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_expiry_of_a_void_list_bars_no_true_one() {
+    let machine = Machine::new();
+    let misled = machine.builder().holding(machine.list(300));
+    let misled = misled.build().unwrap();
+    sleep(6 * HOUR).await;
+    assert_eq!(in_use(&misled), None);
+    drop(misled);
+    let (first, last) = (Period(300), Period(300));
+    let mut file = machine.stage.test.network.file().clone();
+    file.void.push(VoidPeriods { first, last });
+    let time = machine.stage.clone();
+    let client = Client::builder(Network::new(file).unwrap()).state_dir(machine.folder.path());
+    let client = client.clock(move || time.now()).build().unwrap();
+    client.import(machine.list(106).text()).await.unwrap();
+    assert_eq!(in_use(&client), Some(106));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_is_given_up_counts_as_expired() {
+    let machine = Machine::new();
+    let client = machine.builder().holding(machine.list(300));
+    let client = client.build().unwrap();
+    assert!(client.expiry_of(Period(300)) > client.now());
+    machine.serve(FALLBACKS, 100);
+    machine.serve(AUTHORITIES, 100);
+    assert_eq!(refresh(&client).await.0, Some(100));
+    assert!(client.expiry_of(Period(300)) < client.now());
+    assert!(client.expiry_of(Period(101)) > client.now());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refresh_waits_out_the_seconds_for_which_the_next_list_leaves_it_a_stale_one() {
+    let machine = Machine::new();
+    (machine
+        .stage
+        .sleep_until(machine.stage.top_of(103) - 3 * SECOND))
+    .await;
+    machine.serve(GUARD, 103);
+    machine.serve(FALLBACKS, 102);
+    let refreshed = machine.start().refresh().await.unwrap();
+    assert!(!refreshed.directory.is_stale(), "{refreshed:?}");
 }

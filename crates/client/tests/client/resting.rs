@@ -142,6 +142,24 @@ async fn a_client_without_a_list_grows_quiet_on_a_dead_link_until_it_is_asked_fo
     assert_eq!(found.period(), Period(108));
 }
 
+/// Only a try shows that the link is back. See `docs/proven-limits.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is late")]
+async fn a_client_that_nobody_asks_notices_the_end_of_a_long_outage_at_once() {
+    let stage = Stage::new(HOUR, 10..11);
+    let client = stage.client().build().unwrap();
+    tokio::spawn(client.clone().follow());
+    sleep(6 * HOUR).await;
+    stage.dialled.lock().unwrap().clear();
+    while stage.dialled.lock().unwrap().is_empty() {
+        sleep(MINUTE).await;
+    }
+    sleep(2 * MINUTE).await;
+    stage.serve(10..11, &holding(&[&stage.list(106, &[], 0..9)]), NO_QUEUE);
+    sleep(2 * MINUTE).await;
+    assert!(client.newest_period().is_some(), "it is late");
+}
+
 #[tokio::test(start_paused = true)]
 async fn saying_that_the_network_is_back_ends_the_pause_of_a_client_that_is_awake() {
     let stage = Stage::new(HOUR, 10..11);

@@ -111,7 +111,10 @@ async fn the_map_that_comes_first_does_not_displace_the_start_of_a_whole_list() 
     let state = tempfile::tempdir().unwrap();
     let client = || scene.from(&[A]).whole_lists().state_dir(state.path());
     let whole_bytes = break_off(&scene, client().build().unwrap()).await;
+    scene.net.a.take_paths();
     assert!(refresh(client()).await.report.wire_bytes < whole_bytes * 2 / 3);
+    let paths = scene.net.a.take_paths();
+    assert!(paths.iter().all(|it| !it.contains("map")), "{paths:?}");
 }
 
 #[tokio::test(start_paused = true)]

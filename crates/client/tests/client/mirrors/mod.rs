@@ -283,6 +283,21 @@ async fn the_annex_comes_whole_and_then_as_its_changes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_mirror_that_trickles_the_annex_is_joined_by_the_next() {
+    let scene = Scene::new(&[]);
+    scene.publish(100);
+    scene.net.b.publish(&scene.history, 90, 100);
+    let client = scene.from(&[A, B]).build().unwrap();
+    let directory = client.refresh().await.unwrap().directory;
+    let endless = [("v1/list/100/annex-new.bin".into(), vec![0; 200_000])];
+    scene.net.a.state().files.extend(endless);
+    scene.net.a.state().time_per_kb = Duration::from_secs(1);
+    let began = tokio::time::Instant::now();
+    client.with_annex(&directory, None).await.unwrap();
+    assert!(began.elapsed().as_secs() < 32, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn clients_far_behind_get_through_a_handover_and_the_revocation_of_every_key() {
     let scene = Scene::new(&[]);
     let (mut test, mut history) = (scene.world.test.clone(), Vec::<Document>::new());

@@ -305,3 +305,20 @@ async fn a_mirror_that_always_lags_moves_the_base_of_a_whole_bucket_together() {
         }
     }
 }
+
+/// A known issue: see journal/bugs/a-lagging-mirror-never-moved-the-base.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deltas grow")]
+async fn a_sleeper_that_reaches_only_a_lagging_mirror_moves_its_base() {
+    let mut scene = Scene::new(&[]);
+    scene.net.refuses = true;
+    let client = scene.client().mirrors(mirror(A)).holding(scene.list(97));
+    let (client, mut asked) = (client.build().unwrap(), Vec::new());
+    for period in [100, 102, 104, 106] {
+        scene.world.sleep_until(scene.world.top_of(period)).await;
+        scene.publish(period - 1);
+        client.refresh().await.unwrap();
+        asked.push(scene.net.a.take_paths().swap_remove(0));
+    }
+    assert!(!asked[3].contains("list-12"), "the deltas grow: {asked:?}");
+}

@@ -206,6 +206,21 @@ async fn guards_that_are_out_of_reach_while_the_link_works_earn_one_more() {
     }
 }
 
+/// To the client that is the same as above. See `docs/proven-limits.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the network has given it a guard")]
+async fn a_network_that_blocks_just_its_guards_leaves_no_trace_on_a_client() {
+    let phone = Scene::new().phone(50, Shape::default());
+    let before = phone.guards().await;
+    phone.set(Shape {
+        cut_off: Some((before.clone(), Drops)),
+        ..Shape::default()
+    });
+    phone.fetch().await;
+    let after = phone.guards().await;
+    assert_eq!(after, before, "the network has given it a guard");
+}
+
 /// The most guards that may see a fetch whose first answer takes so long.
 fn guards_allowed(first_answer_ms: u64) -> usize {
     if first_answer_ms < 1980 { 2 } else { 4 }
