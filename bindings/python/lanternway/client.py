@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from types import EllipsisType
 from typing import Any, Literal, Self, cast
 
+from ._asyncio import is_abandoned
 from ._calls import Handle, answer, encode, library, sized, take, text, whole
 from .errors import Error, InputError, NoListError
 from .records import (
@@ -256,7 +257,9 @@ class Client:
 
     def import_list(self, content: bytes, timeout: float | None = None) -> bool:
         """Verifies and holds a list that was shipped or carried in. Says if it is newer than the one held."""
-        return bool(self._finish(library.lanternway_import_list(self._open, *sized(content)), timeout))
+        return bool(
+            self._finish(library.lanternway_import_list(self._open, *sized(content)), timeout, stores=True)
+        )
 
     def set_dormant(self, dormant: bool) -> None:
         """A dormant client sends nothing by itself. On waking it catches up at once."""
@@ -268,7 +271,7 @@ class Client:
 
     def flush(self, timeout: float | None = None) -> None:
         """Stores what is held, and fails if that takes over 20 s. It is needed only if the status has `unsaved`."""
-        self._finish(library.lanternway_flush(self._open), timeout)
+        self._finish(library.lanternway_flush(self._open), timeout, stores=True)
 
     @property
     def _open(self) -> Handle:
@@ -276,13 +279,15 @@ class Client:
             return handle
         raise Error("the client is closed")
 
-    def _finish(self, task: int, timeout: float | None) -> Any:
+    def _finish(self, task: int, timeout: float | None, *, stores: bool = False) -> Any:
         try:
             end = time.monotonic() + (math.inf if timeout is None else timeout)
             while self._open:
                 left_ms = max(0, 1000 * (end - time.monotonic()))
                 if outcome := library.lanternway_task_wait(task, math.ceil(min(left_ms, _SLICE_MS))):
                     return answer(outcome)
+                if not stores and is_abandoned():
+                    raise Error("the event loop that awaited this call was interrupted")
                 if not left_ms:
                     cause = self.status().error
                     raise TimeoutError(f"gave up after {timeout} s" + (f": {cause}" if cause else ""))

@@ -1,5 +1,6 @@
 """Tests the installed package, in the folder of the network that .ci/bindings runs."""
 
+import asyncio
 import os
 import signal
 import socket
@@ -212,7 +213,7 @@ client.list_after()"""
         child.kill()
 
 
-def interrupt_under_asyncio(block: str, patience: float) -> None:
+def interrupt_under_asyncio(block: str) -> None:
     script = f"""
 import asyncio, lanternway, signal
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -224,17 +225,25 @@ async def main():
     {block}:
         await asyncio.to_thread(wait, asyncio.get_running_loop())
 asyncio.run(main())"""
-    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=patience, check=False)
+    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=PATIENCE, check=False)
     assert b"KeyboardInterrupt" in ended.stderr
 
 
 def test_ctrl_c_ends_a_call_whose_coroutine_closes_the_client() -> None:
-    interrupt_under_asyncio("with client", PATIENCE)
+    interrupt_under_asyncio("with client")
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="nothing tells that thread")
 def test_ctrl_c_ends_a_call_whose_client_outlives_its_coroutine() -> None:
-    interrupt_under_asyncio("if client", 3)
+    interrupt_under_asyncio("if client")
+
+
+def test_a_loop_that_runs_in_the_handler_of_ctrl_c_has_its_calls_waited_for() -> None:
+    with Client(NETWORK, state_dir=None, dormant=True) as own:
+        try:
+            raise KeyboardInterrupt
+        except KeyboardInterrupt:
+            with pytest.raises(TimeoutError):
+                asyncio.run(asyncio.to_thread(own.list_after, 0, 0.2))
 
 
 def test_a_timeout_or_another_threads_close_ends_a_long_call(silent: socket.socket) -> None:
