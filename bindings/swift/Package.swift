@@ -15,5 +15,10 @@ let package = Package(
     name: "Lanternway",
     platforms: [.iOS(.v13), .macOS(.v11)],
     products: [.library(name: "Lanternway", targets: ["Lanternway"])],
-    targets: [library, .target(name: "Lanternway", dependencies: ["LanternwayFFI"], linkerSettings: linked)]
+    targets: [
+        library,
+        .target(
+            name: "Lanternway", dependencies: ["LanternwayFFI"], resources: [.copy("PrivacyInfo.xcprivacy")],
+            linkerSettings: linked),
+    ]
 )

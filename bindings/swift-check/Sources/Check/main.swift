@@ -14,6 +14,14 @@ do {
 } catch Failure.NoList(let message) {
     check(message.contains("no valid document"))
 }
+// A dormant client gets no list, so only the cancellation ends this.
+let waiting = Task { try await client.listAfter(period: 0) }
+try await Task.sleep(nanoseconds: 100_000_000)
+waiting.cancel()
+do {
+    _ = try await waiting.value
+    check(false)
+} catch is CancellationError {}
 let refresh = try await client.refresh()
 check(refresh.via == "snapshot")
 let path = try client.path(route: Route(port: 443))
