@@ -86,11 +86,14 @@ export function inChromium({ text: network, cache, servers }: Network): void {
     }
   });
 
-  // A known issue: see journal/bugs/what-servers-learn-of-a-clients-kind.md.
-  it("is expected to fail to hide the page's site from a cache", async () => {
-    const [page, server] = [await startSite("."), await startSite(".", { cache })];
-    await refreshIn(await openTab(await startBrowser(), page.url), { network, only: server.url });
-    assert.deepEqual(new Set(server.passed.map((it) => it.headers.origin)), new Set([page.url]));
+  it("hides the page's site from a cache, and still gets the list under a policy that forbids that", async () => {
+    for (const forbidsData of [false, true]) {
+      const [page, server] = [await startSite(".", { forbidsData }), await startSite(".", { cache })];
+      await refreshIn(await openTab(await startBrowser(), page.url), { network, only: server.url });
+      const origins = new Set(server.passed.map((it) => it.headers.origin));
+      assert.deepEqual(origins, new Set([forbidsData ? page.url : "null"]));
+      for (const { headers } of server.passed) assert.equal(headers.referer, undefined);
+    }
   });
 
   it("is seen by no more than its guards on a long path", async () => {

@@ -290,23 +290,34 @@ export function inPrograms({ text: network, file, cache }: Network): void {
       }
     });
 
-  // A known issue: Node waits for a connection that is being made, even if its socket is unreferenced.
-  it("is expected to fail to let the program end while a TCP handshake gets no answer", async () => {
-    const script = `import { once } from "node:events";
+  for (const [name, node] of [["20"], ["26", NEW_NODE]])
+    it(`lets the program end while a TCP handshake gets no answer, on Node ${name}`, async () => {
+      const script = `import { once } from "node:events";
       import { connect } from "node:net";
       import { subscribe } from "node:diagnostics_channel";
       import { Worker } from "node:worker_threads";
-      const deaf = new Worker(\`require("node:net").createServer().listen({ port: 9031, backlog: 1 }, () => {
+      const deaf = new Worker(\`require("node:net").createServer().listen({ port: 91${name}, backlog: 1 }, () => {
         require("node:worker_threads").parentPort.postMessage(null);
         Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);
       })\`, { eval: true, execArgv: [] });
       await once(deaf, "message");
-      for (const _ of "12") await once(connect(9031, "127.0.0.1").unref(), "connect");
+      for (const _ of "12") await once(connect(91${name}, "127.0.0.1").unref(), "connect");
       const asked = new Promise((tell) => subscribe("net.client.socket", tell));
-      ${opening("http://127.0.0.1:9031", false)} await asked; deaf.unref(); await client.close();
-      setTimeout(() => process.exit(console.log("still alive")), 1000).unref();`;
-    assert.equal(await runScript(script), "still alive\n");
-  });
+      ${opening(`http://127.0.0.1:91${name}`, false)} await asked; deaf.unref(); await client.close();
+      setTimeout(() => process.exit(console.log("still alive")), 8000).unref();`;
+      assert.equal(await runScript(script, { node }), "");
+    });
+
+  for (const [name, node] of [["20"], ["26", NEW_NODE]])
+    it(`lets the program end while a mirror answers no TLS handshake, on Node ${name}`, async () => {
+      const script = `import { once } from "node:events";
+      import { createServer } from "node:net";
+      const mirror = createServer((it) => it.unref()).listen(92${name}, "127.0.0.1");
+      const asked = once(mirror, "connection");
+      ${opening(`https://127.0.0.1:92${name}/`, false)} await asked; mirror.unref(); await client.close();
+      setTimeout(() => process.exit(console.log("still alive")), 8000).unref();`;
+      assert.equal(await runScript(script, { node }), "");
+    });
 
   const starts: Record<string, (stateDir: string) => [string, string[]]> = {
     "the command": (stateDir) => [LANTERNWAY, ["fetch", "--network", file, "--state", stateDir]],

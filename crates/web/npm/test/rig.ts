@@ -22,7 +22,7 @@ export const LANTERNWAY = process.env.LANTERNWAY ?? "lanternway";
 /** Node 26, whose `fetch` is built otherwise. */
 export const NEW_NODE = process.env.NEW_NODE ?? assert.fail("NEW_NODE isn't set");
 const TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".wasm": "application/wasm" };
-const POLICY = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; connect-src *";
+const POLICY = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; connect-src *; worker-src 'self' data:";
 export const endings: (() => unknown)[] = [];
 
 export async function endAll(): Promise<void> {
@@ -119,7 +119,10 @@ export interface Site {
 export const preludes = new Map<string, () => void>();
 
 /** Serves a folder to any origin, and passes `/v1/` on to `cache`. */
-export async function startSite(folder: string, more: { cache?: string; pem?: Buffer } = {}): Promise<Site> {
+export async function startSite(
+  folder: string,
+  more: { cache?: string; pem?: Buffer; forbidsData?: boolean } = {},
+): Promise<Site> {
   const passed: http.IncomingMessage[] = [];
   const ports: unknown[] = [];
   const url = await listen((request, reply) => {
@@ -134,7 +137,8 @@ export async function startSite(folder: string, more: { cache?: string; pem?: Bu
     }
     const file = join(folder, path === "/" ? "index.html" : path);
     reply.setHeader("access-control-allow-origin", "*");
-    if (file.includes("worker")) reply.setHeader("content-security-policy", POLICY);
+    const policy = more.forbidsData ? POLICY.replace(" data:", "") : POLICY;
+    if (file.includes("worker")) reply.setHeader("content-security-policy", policy);
     reply.setHeader("content-type", TYPES[extname(file)] ?? "application/octet-stream");
     const prelude = file.endsWith("/worker.js") && preludes.get(`http://${request.headers.host}`);
     if (prelude) reply.write(`(${prelude})();`);

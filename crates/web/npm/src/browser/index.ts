@@ -3,7 +3,8 @@ import type { Client, Options } from "../types.js";
 
 export * from "../types.js";
 
-const UNLOADED = "its worker didn't load; serve the package from the page's origin, and allow `worker-src 'self'`";
+const UNLOADED =
+  "its worker didn't load; serve the package from the page's origin, and allow `worker-src 'self' data:`";
 
 function startWorker(): Worker {
   try {

@@ -20,11 +20,16 @@ const tunnels = new WeakSet<Request>();
 /** The client's requests whose next TLS connection is for such a tunnel. A later one may be the program's own. */
 const awaitingProxy = new WeakSet<URL>();
 
+/** The connections that each of the client's requests has caused, until their handshakes have ended. */
+const handshakes = new WeakMap<URL, Set<Socket>>();
+const sent = new WeakSet<URL>();
+
 type Request = { method: string; origin: string; path: string };
 
 /** Takes the connection for this request as a client's, until the function that it returns is called. */
 export function adopt(url: URL): () => void {
   if (!isSubscribed) {
+    subscribe("net.client.socket", (it) => noteHandshake((it as { socket: Socket }).socket));
     subscribe("undici:request:create", noteTunnel);
     subscribe("undici:client:sendHeaders", letTheProgramEnd);
   }
@@ -34,7 +39,22 @@ export function adopt(url: URL): () => void {
     mirrors.add(urlToHttpOptions(url).hostname);
   }
   underWay.add(url);
-  return () => underWay.delete(url);
+  handshakes.set(url, new Set());
+  return () => {
+    underWay.delete(url);
+    for (const socket of handshakes.get(url) ?? []) socket.destroy(new Error("the request was given up"));
+    handshakes.delete(url);
+  };
+}
+
+/** No abort reaches a connection that is being made, and Node waits for that even if its socket is unreferenced. */
+function noteHandshake(socket: Socket): void {
+  const url = onBehalfOf.getStore();
+  const sockets = url && handshakes.get(url);
+  // Once the request has left, the agent makes connections only for others.
+  if (!sockets || sent.has(url)) return;
+  sockets.add(socket);
+  socket.once(socket instanceof tls.TLSSocket ? "secureConnect" : "connect", () => sockets.delete(socket));
 }
 
 /**
@@ -50,6 +70,7 @@ function watchTls(): void {
       const afresh = args.map((it) => (isMirror && it?.session ? { ...it, session: undefined } : it));
       const [socket, url] = [Reflect.apply(connect, self, afresh) as Socket, onBehalfOf.getStore()];
       if (url && underWay.has(url) && awaitingProxy.delete(url)) unreferenced.add(socket.unref());
+      noteHandshake(socket);
       return socket;
     },
   });
@@ -67,13 +88,12 @@ function noteTunnel(message: unknown): void {
 /** Only a call keeps the program alive. The agent may use the same connection for the program's own request next. */
 function letTheProgramEnd(message: unknown): void {
   const { request, socket } = message as { request: Request; socket: Socket };
+  // A proxy may be given the whole URL as the path.
+  const own = [...underWay].filter(({ href }) => href === request.path || href === request.origin + request.path);
+  const url = onBehalfOf.getStore();
+  if (url && own.includes(url)) sent.add(url);
   // Over HTTP/2 it may do so at the same time.
   if ((socket as tls.TLSSocket).alpnProtocol === "h2") return;
-  // A proxy may be given the whole URL as the path.
-  if (
-    tunnels.has(request) ||
-    [...underWay].some(({ href }) => href === request.path || href === request.origin + request.path)
-  )
-    unreferenced.add(socket.unref());
+  if (tunnels.has(request) || own.length > 0) unreferenced.add(socket.unref());
   else if (unreferenced.delete(socket)) socket.ref();
 }
