@@ -13,3 +13,5 @@
 The first fix carried a run on through later lists that lacked it. A model that tested it found that the runbook's undoing of a voiding then cost all its periods. Now the newest list decides, and a list that builds on it, or is too high to be from before the voiding, is taken.
 
 **Cost.** If a voiding is undone, a client that saw it and then slept into its periods may have no list until those are over.
+
+**Later.** The bound on a void list's height counted all the periods of the run, as a batch's must. But a list rests on none from after its own period, so the bound now ends there. A true list exceeds it once the network has made a few lists between the voiding and its first period (`a_list_that_is_too_high_for_a_void_one_of_its_period_shows_the_voiding_undone`). Otherwise the two chains have the same heights, and `a_voiding_of_the_very_next_periods_is_seen_to_be_undone` is expected to fail. Servers' word could settle that case, but the rule exists because they may lie.

@@ -85,3 +85,15 @@ switching off each of six new rules in turn showed that only one mattered. A cli
 ## Tests
 
 Those of `own_link`, in the client's tests. They use only its public interface. All nine failed before the fix.
+
+## A network that blocks just the guards
+
+I tried two ways to keep such a network from changing a client's guards. These are simulated, with a round trip of 50 ms and all packets to the four dropped.
+
+| The new guard | The second fetch there | On a free network afterwards | After an outage of 3 s |
+|---|---|---|---|
+| Comes first, as now | 0.05 s, seen by 1 server | It sees the client | It sees the client |
+| Is never drawn | 10.1 s, seen by 7 | | |
+| Comes fourth, and isn't moved up for a delivery | 2.0 s, seen by 4 | It doesn't | It sees the client |
+
+The second brings [another bug](silent-guards-stayed-behind-a-firewall.md) back. The third only puts the harm off, since polls for a late list also turn the order, and it slows every fetch behind a firewall for months. Neither was kept. `a_network_that_blocks_just_its_guards_leaves_no_trace_on_a_client` is expected to fail.

@@ -11,3 +11,5 @@
 **Why it wasn't kept.** This is reasoned. `fork` runs the program's own executable, which in a single-file app, or in Electron with that fuse off, starts the app again. A signal to the group would also end the child before the program's last save. Both would harm plain use for the sake of a rare fault, in which a signal still ends the program.
 
 **Test.** "is expected to fail to let the program end while its disk hangs".
+
+**Tried again** on Node 20 and 26, with a pipe that nobody writes. `process.exit()` hung with the read on a worker, and also with it in the pool. With a child it ended, and the child took 38 to 50 MiB and about 0.14 s to start. Ending the process by a signal from the library would change the program's exit code, and skip its other handlers.

@@ -12,6 +12,8 @@
 
 **Test.** "lets the program end while its proxy answers no TLS handshake", on Node 20 and 26. Both failed first.
 
-## What remains
+## Other handshakes
 
-Node waits for a TCP handshake even on an unreferenced socket. Only destroying the socket would end that, and the program's agent may have queued the program's own requests on it. A mirror's TLS handshake is left alone too, since it can end in HTTP/2, which the program shares. The test is "is expected to fail to let the program end while a TCP handshake gets no answer".
+Node waits for a TCP handshake even on an unreferenced socket, and a mirror's TLS handshake did the same. We first left those, for fear that the program's own requests were queued on the socket. They aren't: undici counts a connection that is being made as busy, and keeps other requests in its pool.
+
+So a socket that one of the client's requests has caused is now destroyed if the request is given up during its handshake. The tests are "lets the program end while a TCP handshake gets no answer", "lets the program end while a mirror answers no TLS handshake" and "ends no handshake that the program's own request waits for", each on Node 20 and 26.

@@ -21,3 +21,16 @@ It was found by reading. `a_client_that_has_slept_repeats_nothing_that_it_sent_b
 ## What remains
 
 If the public address changes while the client is awake, or within that minute, the next renewal still links the two. The same holds for a download under way, but a watch lasts as long as the list is late.
+
+## The last packet of a held request
+
+A held request was still closed after the sleep. I put a client behind a router in network namespaces, let the router forget the connection, and changed its public address.
+
+| The router | After a plain close, the server saw | With a hop limit of 1 |
+|---|---|---|
+| Translates by state | A FIN from the private address | Nothing |
+| Translates without state, as some tunnels do | A FIN from the new address | Nothing |
+
+So a held request or a download's stream that has heard nothing for a minute, by the time of day, is now reset with a hop limit of 1. Never closing it would leak a socket, and closing half of it at once would hide from the guard that a client has left. `the_last_packet_after_a_sleep_passes_no_router` shows the limit being set.
+
+A change while the client is awake has no fix, since it learns of that only by sending.

@@ -207,7 +207,7 @@ Where it can't tell which proxy is meant, `open` fails with the kind `input`, an
 | Node has removed undici 6's dispatcher before this package is imported. Nothing shows whether it held a proxy | Import this package first, or set the dispatcher again |
 | Node has a dispatcher for proxies, as with `NODE_USE_ENV_PROXY`, and undici 6 has one that may hide another: a wrapper, or an `Agent` with its own `connect` function, `factory`, interceptors or socket path | Keep only one, or use undici 8. A `ProxyAgent` is simply used, and so is an `EnvHttpProxyAgent` beside Node's own |
 
-A proxy that doesn't answer keeps no program alive. A TCP handshake that gets no answer does, and so does a mirror's TLS handshake, until the agent gives it up, which undici does after 10 s.
+A proxy that doesn't answer keeps no program alive. A TCP handshake that gets no answer does, and so does a mirror's TLS handshake, until the client gives that request up or is closed.
 
 No TLS session with a mirror is resumed. For that the package wraps `tls.connect`, which then ignores stored sessions for the hosts of the mirrors that it has asked.
 

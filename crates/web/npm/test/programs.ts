@@ -319,6 +319,21 @@ export function inPrograms({ text: network, file, cache }: Network): void {
       assert.equal(await runScript(script, { node }), "");
     });
 
+  for (const [name, node] of [["20"], ["26", NEW_NODE]])
+    it(`ends no handshake that the program's own request waits for, on Node ${name}`, async () => {
+      const url = `https://127.0.0.1:93${name}/`;
+      for (const agent of ["", setAgent("Agent({ connections: 1 })")]) {
+        const script = `import undici from "undici";
+      import { once } from "node:events";
+      import { createServer } from "node:net";
+      const asked = once(createServer().listen(93${name}, "127.0.0.1"), "connection");
+      ${agent} ${opening(url, false)} await asked;
+      fetch("${url}").catch((error) => String(error.cause).includes("given up") && console.log("it failed"));
+      await client.close(); setTimeout(() => process.exit(), 1000);`;
+        assert.equal(await runScript(script, { node }), "");
+      }
+    });
+
   const starts: Record<string, (stateDir: string) => [string, string[]]> = {
     "the command": (stateDir) => [LANTERNWAY, ["fetch", "--network", file, "--state", stateDir]],
     Node: (stateDir) => [

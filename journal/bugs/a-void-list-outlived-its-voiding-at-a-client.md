@@ -1,0 +1,10 @@
+# A void list outlived its voiding at a client
+
+**Found by** a tester, a model, that ran the runbook for void periods beside real clients.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A client of mirrors had seen a list of the future expire. With the new network file, it refused every true list until that period | The stored note of an expiry bars all earlier lists, and outlived the void one | A note of a void period is dropped | `the_expiry_of_a_void_list_bars_no_true_one` |
+| A list that the client had given up stayed in `--out` | Only its expiry removed the file, and that was far ahead | A list that was given up counts as expired while it is of the far future | `a_list_that_is_given_up_counts_as_expired` |
+
+The first came with the note, after release 0.6. If `fetch` is killed between giving a list up and removing the file, the file stays until a true list comes.
