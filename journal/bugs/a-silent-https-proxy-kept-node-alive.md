@@ -14,6 +14,6 @@
 
 ## Other handshakes
 
-Node waits for a TCP handshake even on an unreferenced socket, and a mirror's TLS handshake did the same. We first left those, for fear that the program's own requests were queued on the socket. They aren't: undici counts a connection that is being made as busy, and keeps other requests in its pool.
+Node waits for a TCP handshake even on an unreferenced socket, and a mirror's TLS handshake did the same. We first left those, for fear that the program's own requests were queued on the socket. I reasoned that they aren't, since undici counts a connection that is being made as busy. A test showed that they are with `connections: 1`.
 
-So a socket that one of the client's requests has caused is now destroyed if the request is given up during its handshake. The tests are "lets the program end while a TCP handshake gets no answer", "lets the program end while a mirror answers no TLS handshake" and "ends no handshake that the program's own request waits for", each on Node 20 and 26.
+So a socket that one of the client's requests has caused is now destroyed if the request is given up during its handshake, unless the program has meanwhile asked the same origin. The tests are "lets the program end while a TCP handshake gets no answer", "lets the program end while a mirror answers no TLS handshake" and "ends no handshake that the program's own request waits for", each on Node 20 and 26.

@@ -24,6 +24,8 @@ import {
 export function inPrograms({ text: network, file, cache }: Network): void {
   const opening = (only: string, dormant: boolean = true, text: string = network): string =>
     `const client = await open(${JSON.stringify({ network: text, stateDir: null, only, dormant })});`;
+  const following = (mirror: string): string =>
+    `const client = await open(${JSON.stringify({ network, stateDir: null, onlyFrom: [mirror] })});`;
   const refresh = "console.log((await client.refresh()).via);";
   const setAgent = (agent: string): string => `undici.setGlobalDispatcher(new undici.${agent});`;
   const byEnvironment = (proxy: string): string =>
@@ -314,7 +316,7 @@ export function inPrograms({ text: network, file, cache }: Network): void {
       import { createServer } from "node:net";
       const mirror = createServer((it) => it.unref()).listen(92${name}, "127.0.0.1");
       const asked = once(mirror, "connection");
-      ${opening(`https://127.0.0.1:92${name}/`, false)} await asked; mirror.unref(); await client.close();
+      ${following(`https://127.0.0.1:92${name}/`)} await asked; mirror.unref(); await client.close();
       setTimeout(() => process.exit(console.log("still alive")), 8000).unref();`;
       assert.equal(await runScript(script, { node }), "");
     });
@@ -327,7 +329,7 @@ export function inPrograms({ text: network, file, cache }: Network): void {
       import { once } from "node:events";
       import { createServer } from "node:net";
       const asked = once(createServer().listen(93${name}, "127.0.0.1"), "connection");
-      ${agent} ${opening(url, false)} await asked;
+      ${agent} ${following(url)} await asked;
       fetch("${url}").catch((error) => String(error.cause).includes("given up") && console.log("it failed"));
       await client.close(); setTimeout(() => process.exit(), 1000);`;
         assert.equal(await runScript(script, { node }), "");

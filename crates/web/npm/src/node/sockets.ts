@@ -20,9 +20,8 @@ const tunnels = new WeakSet<Request>();
 /** The client's requests whose next TLS connection is for such a tunnel. A later one may be the program's own. */
 const awaitingProxy = new WeakSet<URL>();
 
-/** The connections that each of the client's requests has caused, until their handshakes have ended. */
-const handshakes = new WeakMap<URL, Set<Socket>>();
-const sent = new WeakSet<URL>();
+/** For each of the client's requests, the connections that are being made for it alone, and to which origins. */
+const handshakes = new Map<URL, { sockets: Set<Socket>; origins: Set<string> }>();
 
 type Request = { method: string; origin: string; path: string };
 
@@ -31,6 +30,7 @@ export function adopt(url: URL): () => void {
   if (!isSubscribed) {
     subscribe("net.client.socket", (it) => noteHandshake((it as { socket: Socket }).socket));
     subscribe("undici:request:create", noteTunnel);
+    subscribe("undici:request:create", spareSharedHandshakes);
     subscribe("undici:client:sendHeaders", letTheProgramEnd);
   }
   isSubscribed = true;
@@ -39,10 +39,10 @@ export function adopt(url: URL): () => void {
     mirrors.add(urlToHttpOptions(url).hostname);
   }
   underWay.add(url);
-  handshakes.set(url, new Set());
+  handshakes.set(url, { sockets: new Set(), origins: new Set() });
   return () => {
     underWay.delete(url);
-    for (const socket of handshakes.get(url) ?? []) socket.destroy(new Error("the request was given up"));
+    for (const socket of handshakes.get(url)?.sockets ?? []) socket.destroy(new Error("the request was given up"));
     handshakes.delete(url);
   };
 }
@@ -50,11 +50,17 @@ export function adopt(url: URL): () => void {
 /** No abort reaches a connection that is being made, and Node waits for that even if its socket is unreferenced. */
 function noteHandshake(socket: Socket): void {
   const url = onBehalfOf.getStore();
-  const sockets = url && handshakes.get(url);
-  // Once the request has left, the agent makes connections only for others.
-  if (!sockets || sent.has(url)) return;
+  const sockets = url && handshakes.get(url)?.sockets;
+  if (!sockets) return;
   sockets.add(socket);
   socket.once(socket instanceof tls.TLSSocket ? "secureConnect" : "connect", () => sockets.delete(socket));
+}
+
+/** An agent with one connection for each origin has the program's request wait for the client's. */
+function spareSharedHandshakes(message: unknown): void {
+  const [origin, url] = [`${(message as { request: Request }).request.origin}`, onBehalfOf.getStore()];
+  if (url) handshakes.get(url)?.origins.add(origin);
+  else for (const [other, { origins }] of handshakes) if (origins.has(origin)) handshakes.delete(other);
 }
 
 /**
@@ -91,7 +97,8 @@ function letTheProgramEnd(message: unknown): void {
   // A proxy may be given the whole URL as the path.
   const own = [...underWay].filter(({ href }) => href === request.path || href === request.origin + request.path);
   const url = onBehalfOf.getStore();
-  if (url && own.includes(url)) sent.add(url);
+  // From now on, the agent makes connections only for others.
+  if (url && own.includes(url)) handshakes.delete(url);
   // Over HTTP/2 it may do so at the same time.
   if ((socket as tls.TLSSocket).alpnProtocol === "h2") return;
   if (tunnels.has(request) || own.length > 0) unreferenced.add(socket.unref());
