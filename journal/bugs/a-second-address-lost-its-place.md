@@ -20,4 +20,6 @@ The merge now counts first, and sorts only the entries whose addresses are over 
 
 **Cost.** A word in the annex while such a relay is down.
 
-**What is left.** A model that tested the fix read two gaps in the code, which nobody has run. An entry has one turn for both addresses, so a relay that returns with a new IPv4 address loses its second's place to a guest. And a reserved address holds no room in its prefix's budget for the snapshot, so it stays unlisted if others fill that meanwhile.
+**Two gaps.** A model that tested the fix read two more in the code, and tests then showed both. An entry had one turn for both addresses, so a relay that returned with a new IPv4 address lost its second's place. And a reserved address held no room in its range's size, so it stayed unlisted if others filled that.
+
+Each address now has a turn of its own, and a place belongs to the /64, whichever of the relay's addresses is there. That also covers a relay that gains or loses IPv4, or renumbers within the /64. A reserved address counts towards its range's size. The tests are `a_relay_keeps_its_place_in_a_subnet_whatever_becomes_of_its_other_addresses` and `a_reserved_second_address_keeps_its_room_in_the_snapshot`.

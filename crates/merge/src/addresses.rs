@@ -21,7 +21,8 @@ const WIDE_CONFIRMATIONS: u32 = 4 * NARROW_CONFIRMATIONS;
 /// What an entry is to the limits on addresses.
 #[derive(Clone, Copy)]
 pub(crate) struct AddressClaim {
-    turn: Turn,
+    /// At its first address and at its second.
+    turns: [Turn; 2],
     /// Its second address isn't listed, and the votes say that it answers.
     second_answers: bool,
     /// Its second address isn't listed, and keeps the place that it had.
@@ -40,11 +41,11 @@ impl AddressClaim {
         let fails_alone =
             |before: &Entry| verdict == Some(false) && before.is_usable() && entry.is_usable();
         let keeps = |before: &Entry| {
-            second(before).is_some_and(|it| Some(it) == second(entry))
-                && (before.second_confirmed || before.is_second_reserved() && !fails_alone(before))
+            holds(before, second(entry)) && (before.second_confirmed || !fails_alone(before))
         };
+        let addresses = [entry.profile.address(), second(entry)];
         Self {
-            turn: Turn::of(version, before, entry),
+            turns: addresses.map(|it| Turn::of(version, before, entry, it)),
             second_answers: verdict == Some(true) && !entry.second_confirmed,
             is_reserved: version >= Version::V8
                 && !entry.second_confirmed
@@ -76,22 +77,41 @@ struct Turn {
 }
 
 impl Turn {
-    fn of(version: Version, before: Option<&Entry>, entry: &Entry) -> Self {
-        let stays = before.filter(|it| Crowding::same_host(&it.profile, &entry.profile));
-        let was_idle = !stays.is_some_and(Entry::is_usable);
-        let (is_outsider, since) = match version >= Version::V8 {
-            true => {
-                let holds = stays.is_some_and(|it| wants_a_place(it) && !it.is_guest());
-                (!holds, entry.listed_since)
-            }
-            false => (was_idle, Height::ZERO),
-        };
+    fn of(
+        version: Version,
+        before: Option<&Entry>,
+        entry: &Entry,
+        address: Option<SocketAddr>,
+    ) -> Self {
+        if version < Version::V8 {
+            let stays = before.filter(|it| Crowding::same_host(&it.profile, &entry.profile));
+            let was_idle = !stays.is_some_and(Entry::is_usable);
+            return Self {
+                is_outsider: was_idle,
+                was_idle,
+                since: Height::ZERO,
+            };
+        }
+        let is_there = |it: &Entry| (it.profile.addresses()).any(|it| is_at(Some(it), address));
         Self {
-            is_outsider,
-            was_idle,
-            since,
+            is_outsider: !before.is_some_and(|it| holds(it, address)),
+            was_idle: !before.is_some_and(|it| it.is_usable() && is_there(it)),
+            since: entry.listed_since,
         }
     }
+}
+
+/// Whether an entry has a place on this address's host, by either of its own.
+fn holds(entry: &Entry, address: Option<SocketAddr>) -> bool {
+    wants_a_place(entry)
+        && (is_at(entry.profile.address(), address) && !entry.is_guest()
+            || is_at(second(entry), address)
+                && (entry.second_confirmed || entry.is_second_reserved()))
+}
+
+fn is_at(one: Option<SocketAddr>, other: Option<SocketAddr>) -> bool {
+    let host = |address: SocketAddr| Prefix::of(address.ip(), Width::Host);
+    one.zip(other).is_some_and(|(a, b)| host(a) == host(b))
 }
 
 /// Whether it would be in use if it were running.
@@ -116,11 +136,17 @@ pub(crate) fn limit(
                 })
         })
     };
-    let mut contested = Vec::from_iter((0..entries.len()).filter(is_contested));
-    contested.sort_by_key(|index| claims[*index].turn);
+    let contested = (0..entries.len()).filter(is_contested);
+    let mut contested = Vec::from_iter(contested.flat_map(|it| [(it, false), (it, true)]));
+    // IPv4 goes first, since an entry that loses `Valid` there needs no place for its second address.
+    contested.sort_by_key(|&(index, is_second)| {
+        let is_ipv6 = is_second || entries[index].profile.ipv4.is_none();
+        (is_ipv6, claims[index].turns[usize::from(is_second)])
+    });
     let (mut held, mut in_use) = (empty.clone(), empty.clone());
-    for index in &contested {
-        let (entry, claim) = (&mut entries[*index], &mut claims[*index]);
+    for &(index, is_second) in &contested {
+        let seat = if is_second { seat_second } else { seat_first };
+        let (entry, claim) = (&mut entries[index], &mut claims[index]);
         seat(version, (&mut held, &mut in_use), entry, claim);
     }
     if claims.iter().any(|claim| claim.second_answers) {
@@ -149,7 +175,7 @@ fn count(
 }
 
 /// Gives an entry what those before it have left of the places that are `held`, and of those that are `in_use`.
-fn seat(
+fn seat_first(
     version: Version,
     (held, in_use): (&mut Crowding, &mut Crowding),
     entry: &mut Entry,
@@ -167,7 +193,15 @@ fn seat(
     if is_guest {
         entry.mark_as_guest();
     }
-    if entry.second_confirmed || claim.is_reserved {
+}
+
+fn seat_second(
+    version: Version,
+    (held, in_use): (&mut Crowding, &mut Crowding),
+    entry: &mut Entry,
+    claim: &mut AddressClaim,
+) {
+    if entry.flags.contains(Flags::VALID) && (entry.second_confirmed || claim.is_reserved) {
         let is_used = entry.is_usable() && (entry.second_confirmed || claim.second_answers);
         let has_place = (version < Version::V8 || held.add(second(entry)).is_ok())
             && (!is_used || in_use.add(second(entry)).is_ok());
@@ -188,6 +222,10 @@ fn confirm(
         false => rules.is_founding(),
     };
     let mut footprint = Footprint::at(entries, |ip| ip.is_ipv6());
+    let reserved = (entries.iter().zip(claims)).filter(|(_, claim)| claim.is_reserved);
+    for address in reserved.filter_map(|(entry, _)| second(entry)) {
+        footprint.add_second(Prefix::budgeted(address.ip()));
+    }
     let mut confirmed = HashMap::<Prefix, u32>::new();
     for (entry, claim) in entries.iter_mut().zip(claims) {
         let Some(address) = second(entry).filter(|_| claim.second_answers && entry.is_usable())
@@ -206,11 +244,13 @@ fn confirm(
         };
         let prefixes = Prefix::budgeted(address.ip());
         if entry.profile.prefixes().all(has_turn)
-            && prefixes.iter().all(has_room)
-            && (claim.is_reserved || crowding.add(Some(address)).is_ok())
+            && (claim.is_reserved
+                || prefixes.iter().all(has_room) && crowding.add(Some(address)).is_ok())
         {
             entry.second_confirmed = true;
-            footprint.add_second(prefixes);
+            if !claim.is_reserved {
+                footprint.add_second(prefixes);
+            }
             for prefix in entry.profile.prefixes() {
                 *confirmed.entry(prefix).or_default() += 1;
             }

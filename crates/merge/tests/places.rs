@@ -4,8 +4,10 @@ mod world;
 
 use std::ops::Range;
 
-use lanternway_format::{Entry, Height, SignedDescriptor, UnverifiedDocument, testing};
-use lanternway_merge::{Opinion, Version, Vote};
+use lanternway_format::{
+    Entry, Height, SignedDescriptor, UnverifiedDocument, admission::Prefix, testing,
+};
+use lanternway_merge::{Opinion, Version, Vote, budget::Footprint};
 use world::{DOWN, UP, World, newcomer};
 
 const NEW: Range<usize> = 0..2;
@@ -172,6 +174,19 @@ impl Subnet {
 
     /// Those that clients are sent to in the /64, after a list for which relay 0 answers so.
     fn step(&mut self, answers: Answers) -> Vec<u32> {
+        self.step_with(answers, &[])
+    }
+
+    /// The same, if relay 0 comes to these addresses.
+    fn move_to(&mut self, (ipv4, ipv6): (&str, &str)) -> Vec<u32> {
+        let upload = self.0.upload(0, |it| {
+            (it.ipv4, it.ipv6) = (ipv4.parse().ok(), ipv6.parse().ok());
+            it.revision += self.0.parent.period().0 as u32;
+        });
+        self.step_with(BOTH, &[&upload])
+    }
+
+    fn step_with(&mut self, answers: Answers, uploads: &[&SignedDescriptor]) -> Vec<u32> {
         let number = |it: &Entry| u32::from(it.id() != testing::entry(0).id());
         let opinion = |it| {
             let (first, second) = if number(it) == 0 { answers } else { BOTH };
@@ -182,7 +197,7 @@ impl Subnet {
         };
         let mut vote = self.0.vote(self.0.entries().iter().map(opinion).collect());
         vote.settings.params = self.0.parent.unverified_body().params.clone();
-        let written = UnverifiedDocument::new(self.0.merge(&vec![vote; 9], &[]), Vec::new());
+        let written = UnverifiedDocument::new(self.0.merge(&vec![vote; 9], uploads), Vec::new());
         self.0.parent = UnverifiedDocument::parse(written.text(), &written.annex_text()).unwrap();
         let is_there =
             |it: &&Entry| it.is_usable() && (it.second_confirmed || it.profile.ipv4.is_none());
@@ -219,4 +234,40 @@ fn a_second_address_that_fails_twice_while_its_relay_runs_gives_up_its_place() {
         subnet.step(FIRST);
         assert_eq!([FIRST, BOTH].map(|it| subnet.step(it)), [[1]; 2]);
     }
+}
+
+#[test]
+fn a_relay_keeps_its_place_in_a_subnet_whatever_becomes_of_its_other_addresses() {
+    let (same, next_door) = ("[2001:db8::1]:1", "[2001:db8::9]:1");
+    for moves in [
+        &[("127.9.0.1:1", same)][..],
+        &[("127.9.0.1:1", next_door)],
+        &[("-", same)],
+        &[("-", same), ("127.9.0.1:1", same)],
+    ] {
+        for rival_has_ipv4 in [true, false] {
+            let mut subnet = Subnet::new(Version::NEWEST, rival_has_ipv4);
+            for addresses in moves {
+                assert!(!subnet.step(NEITHER).contains(&0));
+                assert!(!subnet.step(NEITHER).contains(&0));
+                assert!(subnet.move_to(*addresses).len() <= 1);
+                subnet.step(BOTH);
+                assert_eq!([0; 2].map(|_| subnet.step(BOTH)), [[0]; 2], "{moves:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_reserved_second_address_keeps_its_room_in_the_snapshot() {
+    let mut subnet = Subnet::new(Version::NEWEST, true);
+    let mut body = (**subnet.0.parent.unverified_body()).clone();
+    body.params = [("narrow-snapshot-bytes".parse().unwrap(), 18)].into();
+    subnet.0.parent = UnverifiedDocument::new(body, Vec::new());
+    let range = Prefix::budgeted("2001:db8::1".parse().unwrap())[0];
+    for answers in [NEITHER, NEITHER, BOTH] {
+        subnet.step(answers);
+        assert_eq!(Footprint::of(subnet.0.entries()).bytes(range), 18);
+    }
+    assert_eq!(subnet.step(BOTH), [0]);
 }
