@@ -364,6 +364,14 @@ fn four_hundred_wide_ranges_leave_room_for_a_newcomer() {
     assert!(newcomers > 0, "no newcomer fits: {refusal}");
 }
 
+/// A known limit. The list is finite, and nothing tells those ranges from as many honest ones.
+#[test]
+#[should_panic(expected = "no room for a second")]
+fn four_hundred_wide_ranges_leave_room_for_two() {
+    let (newcomers, _) = room_after(400, true);
+    assert!(newcomers > 1, "no room for a second");
+}
+
 #[test]
 fn a_range_with_its_whole_share_gets_new_keys_and_moves_but_no_longer_policies() {
     let (mut desk, mut next) = (unhurried_desk(), 1);

@@ -78,6 +78,24 @@ fn a_change_costs_its_position_and_each_field_and_a_shared_value_is_spelled_once
 }
 
 #[test]
+fn a_new_nickname_or_contact_costs_a_quarter_of_its_length_even_in_a_farewell() {
+    let (budgets, listed) = (budgets(|_| {}), testing::entry(0));
+    let charge = |listed, profile| budgets.price(Some(listed), &[], &profile).charge;
+    let renamed = edited(0, |it| it.nickname = "sixteenletters16".parse().unwrap());
+    assert_eq!(charge(&listed, renamed).prefix_bytes, 3 + 4);
+    let mut long = edited(0, |it| it.contact = "a".repeat(256).parse().ok());
+    let with_it = Entry::new(long.clone());
+    for standing in [Standing::Active, Standing::Leaving] {
+        long.standing = standing;
+        assert_eq!(charge(&listed, long.clone()).prefix_bytes, 3 + 64);
+    }
+    let without = edited(0, |it| it.standing = Standing::Leaving);
+    for farewell in [long.clone(), without] {
+        assert_eq!(charge(&with_it, farewell), Charge::default());
+    }
+}
+
+#[test]
 fn leaving_is_free_unless_it_changes_something_else() {
     let (budgets, listed) = (budgets(|_| {}), testing::entry(0));
     let cost = |edit| {

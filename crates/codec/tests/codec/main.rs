@@ -2,6 +2,7 @@
 
 mod arbitrary;
 mod exact;
+mod flapping;
 mod hostile;
 mod maps;
 mod steps;

@@ -119,6 +119,14 @@ impl Vocabulary {
     }
 }
 
+/// What a new nickname or contact adds to a price. Only the annex has them, which few download, so the longest
+/// cost about as much as a new entry, which may bring them too.
+pub(crate) fn annex_bytes(old: &Profile, new: &Profile) -> u32 {
+    let nickname = (old.nickname != new.nickname).then(|| new.nickname.as_bytes().len());
+    let contact = (new.contact.as_ref()).filter(|_| old.contact != new.contact);
+    (nickname.unwrap_or(0) + contact.map_or(0, |it| it.as_str().len())) as u32 / 4
+}
+
 fn address_bytes(profile: &Profile) -> u32 {
     profile.ipv4.map_or(IPV6_BYTES, |_| IPV4_BYTES)
 }
@@ -206,7 +214,8 @@ impl Footprint {
                 footprint.add(None, &entry.profile);
             }
             let second = entry.profile.second_address().map(|it| (*it.ip()).into());
-            if let Some(second) = second.filter(|ip| entry.second_confirmed && counts(*ip)) {
+            let has_room = || entry.second_confirmed || entry.is_second_reserved();
+            if let Some(second) = second.filter(|ip| has_room() && counts(*ip)) {
                 footprint.add_second(Prefix::budgeted(second));
             }
         }

@@ -224,6 +224,9 @@ impl Budgets {
         let replaced = earlier.iter().map(|(profile, _)| Some(*profile));
         let prices = (replaced.chain([old])).map(|old| self.vocabulary.delta_bytes(old, profile));
         let bytes = prices.max().unwrap_or(0);
+        let known = earlier.iter().map(|(profile, _)| *profile).chain(old);
+        let annex_bytes = known.map(|old| cost::annex_bytes(old, profile));
+        let annex_bytes = annex_bytes.max().filter(|_| old.is_some()).unwrap_or(0);
         let drawn: u32 = earlier.iter().map(|(_, paid)| paid.allowance_bytes).sum();
         let is_own = lasting.is_some_and(|entry| {
             cost::draw_allowance(&self.rules, entry, profile, drawn + bytes).is_some()
@@ -235,13 +238,14 @@ impl Budgets {
                 ..old.clone()
             };
             profile.standing == Standing::Leaving
+                && annex_bytes == 0
                 && bytes == self.vocabulary.delta_bytes(Some(old), &as_listed)
         });
         let mut charge = Charge::default();
         if is_own {
             charge.allowance_bytes = bytes;
         } else if !only_leaves && !self.rules.lifts_rates() {
-            charge.prefix_bytes = bytes;
+            charge.prefix_bytes = bytes + annex_bytes;
         }
         Change {
             listed,
