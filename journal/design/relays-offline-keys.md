@@ -40,7 +40,7 @@ Reading the ledger showed one more hold: a thief could spend the relay's 16 new 
 ## What is left
 
 - Until the owner uploads, the thief can move the relay or have it leave, and so cost it flags and age. It can also spend its range's budget, and so race the owner for each list's room. The identity key can always retire the relay.
-- A list that has dropped a relay forgets its revision in time, so a stolen key counts again until it expires.
+- A list that has dropped a relay forgets its revision in time, so a stolen key counts again until it expires. [Merge version 8 mends that](../bugs/a-revocation-was-forgotten-with-its-relay.md).
 - A replaced key still answers probes until it expires, but only at the address that the owner has listed.
 - Each voiding puts revisions a year ahead, so a key must be renewed soon after one.
 - A relay that has been in a family can't be put out of it, except by a new family key.

@@ -80,7 +80,7 @@ pub(crate) fn draft<'a>(
         if version >= Version::V8 {
             crate::voidings::remember(&old, &mut body);
         }
-        left::merge(&old, &mut body);
+        left::merge(version, network, &old, &mut body);
     }
     body.position_weights = position_weights(&body.entries);
     body

@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 
 use lanternway_format::{
-    Body, Entry, Fingerprint, Period,
+    Body, Entry, Fingerprint, Network, Period, RelayCertificate, Timestamp,
     admission::Left,
     limits::{MAX_OTHER_LINES, MAX_RETIRED},
+    revision,
 };
 
-use crate::budget::size::Size;
+use crate::{Version, budget::size::Size};
 
 /// So many are kept however old they are. They last about 26 days at Tor's churn, and take 140 kB.
 const USUAL_ENTRIES: usize = 4000;
@@ -23,7 +24,7 @@ const MAX_ENTRIES: usize = MAX_RETIRED;
 pub(crate) const MAX_BYTES: usize = MAX_ENTRIES * Left::MAX_ENTRY_BYTES;
 
 /// Adds the parent's lines and the entries that `body` has dropped. The annex's other lines must be there already.
-pub(crate) fn merge(old: &Body, body: &mut Body) {
+pub(crate) fn merge(version: Version, network: &Network, old: &Body, body: &mut Body) {
     let mut since = old.left_since().unwrap_or(old.period);
     let mut lines = VecDeque::from_iter(old.left());
     lines.extend(
@@ -41,6 +42,7 @@ pub(crate) fn merge(old: &Body, body: &mut Body) {
 
     let mut count: usize = lines.iter().map(|line| line.entries.len()).sum();
     let recent = Period(body.period.0.saturating_sub(RECENT_PERIODS));
+    let mut forgotten = Vec::new();
     while let Some(oldest) = lines.front() {
         let rest = count - oldest.entries.len();
         let is_needless = oldest.period <= recent && rest >= USUAL_ENTRIES;
@@ -48,9 +50,32 @@ pub(crate) fn merge(old: &Body, body: &mut Body) {
             break;
         }
         (count, since) = (rest, since.max(oldest.period));
-        lines.pop_front();
+        forgotten.extend(lines.pop_front().filter(|_| version >= Version::V8));
+    }
+    // These get only the room that is left, since late uploads rest on the others.
+    let lead = revision::lead_of(body.past_voidings().len());
+    let present = revision::at(body.valid_after + lead);
+    let kept = |line| revocations(network, (body.valid_after, present), line);
+    for line in forgotten.into_iter().rev().filter_map(kept) {
+        count += line.entries.len();
+        if count > most || lines.len() >= most_lines {
+            break;
+        }
+        lines.push_front(line);
     }
     body.add_left(since, lines.make_contiguous());
+}
+
+/// What must be kept of an old line. A revision that is ahead of the time may be all that shuts out a stolen signing
+/// key, which was made before the drop.
+fn revocations(
+    network: &Network,
+    (now, present): (Timestamp, u32),
+    mut line: Left,
+) -> Option<Left> {
+    let dropped = network.schedule().valid_after(line.period);
+    line.entries.retain(|(_, revision)| *revision > present);
+    (!line.entries.is_empty() && now.since(dropped) <= RelayCertificate::MAX_LIFE).then_some(line)
 }
 
 fn dropped(old: &Body, body: &Body) -> Vec<(Fingerprint, u32)> {

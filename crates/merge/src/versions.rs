@@ -21,8 +21,8 @@ pub enum Version {
     V6 = 6,
     /// Those of release 0.6. They too add only what readers of earlier releases carry unread.
     V7 = 7,
-    /// Those of release 0.7. A relay keeps its place on a crowded address through an outage, and the annex
-    /// remembers voidings.
+    /// Those of release 0.7. A relay keeps its place on a crowded address through an outage, the annex
+    /// remembers voidings and revocations, and a founding that most ranges have missed opens again.
     V8 = 8,
 }
 

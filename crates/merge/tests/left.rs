@@ -2,7 +2,7 @@
 
 mod world;
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use lanternway_format::{
     Body, Entry, Fingerprint, Flags, Height, Period, PublicKey, Timestamp, UnverifiedDocument,
@@ -194,4 +194,47 @@ fn where_sanctions_leave_few_lines_old_ones_are_joined_before_any_is_forgotten()
         let count: usize = body.left().map(|line| line.entries.len()).sum();
         assert_eq!(count as u64, (4999 - known.max(4879)) * u64::from(each));
     }
+}
+
+/// Whether the next list still knows a key that was dropped in period 100, before 4,100 others. Its revision is so many
+/// days ahead of that list, which comes so many days after the drop.
+fn remembers(version: Version, ahead_days: i64, after_days: u64, flood: u32) -> bool {
+    let mut world = World::new([]);
+    let (schedule, day) = (world.test.network.schedule(), Duration::from_secs(86_400));
+    let now = schedule.period_at(world.start_of(100) + day * after_days as u32);
+    let revision = (i64::from(revision::at(world.start_of(now.0))) + ahead_days * 86_400) as u32;
+    let mut left = lines(100..141 + u64::from(flood), 100);
+    for line in &mut left {
+        let own = if line.period.0 > 140 { revision } else { 7 };
+        line.entries.iter_mut().for_each(|it| it.1 = own);
+    }
+    left[0].entries[0] = (id(0), revision);
+    let mut body = world.test.body(now.previous(), None, Vec::new());
+    body.add_left(Period(7), &left);
+    world.parent = UnverifiedDocument::new(body, Vec::new());
+    let seen = [0; 2].map(|_| {
+        let body = world.next_by(version);
+        assert!(body.left_since() >= Some(Period(100)));
+        assert_eq!(Departures::of(body).revision(id(100_001)), None);
+        Departures::of(body).revision(id(0)).is_some()
+    });
+    assert_eq!(seen[0], seen[1]);
+    seen[0]
+}
+
+#[test]
+fn a_revocation_is_remembered_until_the_stolen_key_must_have_expired() {
+    assert!(remembers(Version::NEWEST, 1, 399, 0));
+    assert!(remembers(Version::NEWEST, 1, 399, 500));
+    assert!(!remembers(Version::NEWEST, 1, 401, 0));
+    assert!(!remembers(Version::NEWEST, -1, 399, 0));
+    assert!(!remembers(Version::V7, 1, 399, 0));
+}
+
+/// A known limit, since any key can sign a revision that is ahead.
+#[test]
+#[should_panic(expected = "the stolen key counts again")]
+fn so_it_is_beside_a_hundred_thousand_others() {
+    let is_known = remembers(Version::NEWEST, 1, 399, 1000);
+    assert!(is_known, "the stolen key counts again");
 }
