@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lanternway_format::{
-    Body, Network,
+    Body, Entry, Network,
     admission::{
         Prefix, Width,
         params::{FOUNDING_DOCUMENTS, FOUNDING_RANGES, FOUNDING_WAIT_DOCUMENTS, Rules},
@@ -30,7 +30,7 @@ pub(crate) fn record(version: Version, network: &Network, old: &Body, body: &mut
             && body.height < first.after(FOUNDING_WAIT_DOCUMENTS)
             && waits(&rules, body)
     });
-    if body.founding_waits_since.is_some() {
+    if body.founding_waits_since.is_some() || version >= Version::V8 && was_missed(&before, body) {
         start = body.height.next();
     }
     // A founding that is made shorter moves up, so that those who have come in it stay founders.
@@ -39,15 +39,29 @@ pub(crate) fn record(version: Version, network: &Network, old: &Body, body: &mut
     body.founding_height = Some(start.max(reached.before(is.into())));
 }
 
-/// Whether the founders are too few to be all the guards. Operators who set the window's length have decided
-/// that themselves, and in a test network a latecomer loses nothing.
+/// Whether the founders are too few to be all the guards.
 fn waits(rules: &Rules, body: &Body) -> bool {
-    let usable = body.relays().filter(|entry| entry.is_usable());
-    let addresses = usable.filter_map(|entry| entry.profile.address());
-    let ranges: BTreeSet<_> = addresses
-        .map(|it| Prefix::of(it.ip(), Width::Wide))
-        .collect();
-    rules.are_strict()
-        && body.param(FOUNDING_DOCUMENTS.name).is_none()
-        && ranges.len() < FOUNDING_RANGES
+    is_ours_to_decide(rules, body) && ranges(body, Entry::is_usable) < FOUNDING_RANGES
+}
+
+/// Whether most ranges have come after the founding, and before anyone could have grown old enough for `Guard`. It then
+/// opens again, so that to be early gains nobody the guards, and a flood that comes now gains no more than it would
+/// have by coming in time.
+fn was_missed(rules: &Rules, body: &Body) -> bool {
+    let since = rules.documents_since_founding();
+    is_ours_to_decide(rules, body)
+        && since.is_some_and(|it| (1..=FOUNDING_WAIT_DOCUMENTS).contains(&it))
+        && ranges(body, Entry::is_usable) > 2 * ranges(body, |it| rules.age(Some(it)) == u32::MAX)
+}
+
+/// Operators who set the window's length have decided it themselves, and in a test network a latecomer loses nothing.
+fn is_ours_to_decide(rules: &Rules, body: &Body) -> bool {
+    rules.are_strict() && body.param(FOUNDING_DOCUMENTS.name).is_none()
+}
+
+/// How many wide ranges have a relay that `counts`.
+fn ranges(body: &Body, counts: impl Fn(&Entry) -> bool) -> usize {
+    let relays = body.relays().filter(|it| counts(it));
+    let addresses = relays.filter_map(|entry| entry.profile.address());
+    BTreeSet::from_iter(addresses.map(|it| Prefix::of(it.ip(), Width::Wide))).len()
 }

@@ -242,3 +242,42 @@ fn a_vote_names_at_most_sixteen_runs_of_void_periods() {
     };
     assert_eq!([16, 17].map(is_read), [true, false]);
 }
+
+/// Relays in twenty wide ranges found a network, and so many lists later some come in other ranges. Are those founders?
+fn are_latecomers_founders(version: Version, documents_late: u32, ranges: u32) -> bool {
+    let mut world = World::new([]);
+    world.only = Some(version);
+    let join = |world: &mut World, relays: std::ops::Range<u32>| {
+        let at = |relay| format!("127.{}.0.1:1", relay % 100 + 1).parse().ok();
+        let mut all = Vec::from_iter(relays.map(|it| world.upload(it, |new| new.ipv4 = at(it))));
+        all.sort_by_key(SignedDescriptor::digest);
+        world.step(1, UP, &Vec::from_iter(&all));
+    };
+    join(&mut world, 0..20);
+    for _ in 0..documents_late {
+        world.step(1, UP, &[]);
+    }
+    join(&mut world, 20..20 + ranges);
+    for _ in 0..4 {
+        world.step(1, UP, &[]);
+    }
+    join(&mut world, 100..101);
+    assert_eq!([0, 100].map(|it| world.age_of(it)), [u32::MAX, 1]);
+    world.age_of(20) == u32::MAX
+}
+
+#[test]
+fn the_founding_opens_again_if_most_ranges_have_missed_it() {
+    assert!(are_latecomers_founders(Version::NEWEST, 10, 21));
+    assert!(are_latecomers_founders(Version::NEWEST, 190, 21));
+    assert!(!are_latecomers_founders(Version::NEWEST, 10, 20));
+    assert!(!are_latecomers_founders(Version::V7, 10, 21));
+}
+
+/// A known limit. By then the first are old enough as no founders, and the rest could be a flood.
+#[test]
+#[should_panic(expected = "only the first are guards")]
+fn so_it_does_for_those_that_come_after_eight_days() {
+    let are_founders = are_latecomers_founders(Version::NEWEST, 200, 21);
+    assert!(are_founders, "only the first are guards");
+}
