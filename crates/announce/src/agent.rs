@@ -273,8 +273,7 @@ impl Agent {
         newest: impl Fn() -> Option<Document>,
         mut report: impl FnMut(Event<'_>) -> ControlFlow<T>,
     ) -> T {
-        if let Some(why) = self.memory().stood_down {
-            let ControlFlow::Break(result) = self.stand_down(why, &newest, &mut report).await;
+        if let ControlFlow::Break(result) = self.stay_down(&newest, &mut report).await {
             return result;
         }
         loop {

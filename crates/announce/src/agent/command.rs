@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanternway_format::{Height, Period, PublicKey};
 
+use super::withdrawal::Doubt;
 use crate::Event;
 use crate::moment::Moment;
 
@@ -21,13 +22,14 @@ pub struct Command {
 pub(super) type Reason = fn(Period) -> Event<'static>;
 
 /// What a command knows of its place among one key's commands.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Memory {
     pub started: Moment,
     /// The last revision for which it got a receipt.
     pub acknowledged: Option<u32>,
     pub sighting: Option<Sighting>,
-    pub stood_down: Option<Reason>,
+    /// Why, and what could still clear it.
+    pub stood_down: Option<(Reason, Option<Doubt>)>,
 }
 
 /// The last document in which no later farewell had come.
@@ -56,12 +58,13 @@ impl Command {
             true => self.made,
             false => Moment::now(),
         };
-        *memories.entry(identity).or_insert(Memory {
+        let memory = memories.entry(identity).or_insert(Memory {
             started,
             acknowledged: None,
             sighting: None,
             stood_down: None,
-        })
+        });
+        memory.clone()
     }
 
     pub(super) fn remember(&self, identity: PublicKey, edit: impl FnOnce(&mut Memory)) {

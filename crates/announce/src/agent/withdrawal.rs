@@ -1,6 +1,5 @@
 //! When the agent stops uploading, so as not to undo a later command of its operator.
 
-use std::convert::Infallible;
 use std::ops::{ControlFlow, RangeInclusive};
 
 use lanternway_format::admission::Departures;
@@ -13,7 +12,8 @@ use crate::published::published_through;
 use crate::{Event, listing};
 
 /// A farewell whose revision tells no time. It is from before the start if a list of that time shows it.
-struct Doubt {
+#[derive(Clone)]
+pub(super) struct Doubt {
     revision: u32,
     /// The periods of the lists that still may.
     unseen: RangeInclusive<u64>,
@@ -135,15 +135,9 @@ impl Agent {
         report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
         if let Some(why) = self.stand_down_for(document) {
-            let Some(mut doubt) = self.doubt(document) else {
-                self.remember(|it| it.stood_down = Some(why));
-                match self.stand_down(why, newest, report).await? {}
-            };
-            // Nobody signs that a list is missing, so it asks again at each new one.
-            let mut told = None;
-            while !self.clears(&mut doubt).await {
-                self.report_next(why, &mut told, newest, report).await?;
-            }
+            let doubt = self.doubt(document);
+            self.remember(|it| it.stood_down = Some((why, doubt)));
+            self.stay_down(newest, report).await?;
         }
         let is_covered = self.first_coverage.is_none_or(|it| it.includes(document));
         if let Some(start) = self.order.start.filter(|_| is_covered) {
@@ -159,16 +153,25 @@ impl Agent {
         ControlFlow::Continue(())
     }
 
-    /// Uploads nothing more, and says why in each period. It doesn't end, because a supervisor
-    /// would start it again, and that would undo what the operator asked for.
-    pub(super) async fn stand_down<T>(
+    /// Uploads nothing while its command has stood down, and says why in each period. The agent doesn't end, because a
+    /// supervisor would start it again, and that would undo what the operator asked for.
+    pub(super) async fn stay_down<T>(
         &self,
-        why: Reason,
         newest: &impl Fn() -> Option<Document>,
         report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
-    ) -> ControlFlow<T, Infallible> {
+    ) -> ControlFlow<T> {
+        let Some((why, mut doubt)) = self.memory().stood_down else {
+            return ControlFlow::Continue(());
+        };
         let mut told = None;
         loop {
+            // Nobody signs that a list is missing, so it asks again at each new one.
+            if let Some(doubt) = &mut doubt
+                && self.clears(doubt).await
+            {
+                self.remember(|it| it.stood_down = None);
+                return ControlFlow::Continue(());
+            }
             self.report_next(why, &mut told, newest, report).await?;
         }
     }

@@ -166,6 +166,35 @@ async fn to_withhold_that_list_only_delays_its_return() {
     assert_eq!(returns_after((5, REVOKED_S), false, 2).await, Some(2));
 }
 
+/// A host makes a new agent for a section whose folder is moved.
+#[tokio::test(start_paused = true)]
+async fn an_agent_that_continues_one_in_doubt_stays_out_until_that_list_clears_it() {
+    let (world, command) = (World::new(), lanternway_announce::Command::default());
+    tokio::time::sleep(4 * mock::PERIOD).await;
+    let first_event = async |list: Document| {
+        let report = |event: Event<'_>| match event {
+            Event::Failed { .. } => ControlFlow::Continue(()),
+            other => ControlFlow::Break(matches!(other, Event::MaybeWithdrawn(_))),
+        };
+        let agent = world.agent(0).continuing(command.clone());
+        agent.run(|| Some(list.clone()), report).await
+    };
+    let mut refusing = world.clone();
+    refusing.script = |_, _| Answer::Conflict(REVOKED_S as u32);
+    let list = showing(&world, 9, REVOKED_S, false);
+    let doubts = |event: Event<'_>| match event {
+        Event::MaybeWithdrawn(_) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    let agent = refusing.agent(0).continuing(command.clone());
+    agent.run(|| Some(list.clone()), doubts).await;
+
+    let forgetful = world.net.sign(world.net.body(Period(40), None, Vec::new()));
+    assert!(first_event(forgetful.clone()).await);
+    (world.earlier.lock().unwrap()).push(showing(&world, 5, REVOKED_S, false));
+    assert!(!first_event(forgetful).await);
+}
+
 /// The authorities' time goes on for ten periods, and no clock of the agent's machine does.
 #[tokio::test(start_paused = true)]
 async fn a_pause_that_its_machine_does_not_count_leaves_a_dated_start_where_it_was() {
