@@ -41,8 +41,7 @@ MONITORING = ["/health", "/", "/metrics"]
 AUTHORITYS = ["/v1/status", "/v1/votes", "/?q=a", "/v1/evidence/1", "/v1/log/checkpoint"]
 ARCHIVES = ["/health", "/", "/v1/archive"]
 HISTORY = ("/v1/relays", "/v1/document/1", "/v1/totals.csv", "/v1/votes/1")
-UNWRITABLE = ("full", "read_only")
-ALL = (*UNWRITABLE, "hung")
+ALL = ("full", "read_only", "hung")
 
 
 @dataclass(frozen=True)
@@ -175,8 +174,7 @@ victims += [
     Victim("mirror", "mirror", [], written("mirror/v1/newest.txt", r" (\d+) end")),
     Victim("follow-state", "state", [], written("list.txt"), ALL),
     Victim("follow-out", "out", [], written("out/list.txt")),
-    # An agent that can't read its onion key answers no probe, by design.
-    Victim("relay", "relay", [], listed, UNWRITABLE, may_wait=("/",)),
+    Victim("relay", "relay", ["/"], listed, ALL),
 ]
 for it in victims:
     HERE.sh(

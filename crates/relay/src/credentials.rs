@@ -93,6 +93,7 @@ impl Credentials {
 }
 
 /// The files that [`Credentials`] come from. Any of them may be missing.
+#[derive(Clone)]
 pub(crate) struct KeyFiles {
     pub identity: PathBuf,
     pub signing: PathBuf,
@@ -111,7 +112,7 @@ impl KeyFiles {
     }
 
     /// Changes when any of the files does, or what a link among them leads to.
-    pub fn versions(&self) -> impl PartialEq + use<> {
+    pub fn versions(&self) -> impl PartialEq + Send + use<> {
         // No program can set the time of a change, as it can that of a modification.
         let version = |it: Metadata| (it.dev(), it.ino(), it.len(), it.ctime(), it.ctime_nsec());
         [&self.identity, &self.signing, &self.family]

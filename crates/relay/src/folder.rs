@@ -69,13 +69,11 @@ impl Folder {
         self.dir.join("onion.key")
     }
 
-    /// The public half of [`onion_file`](Self::onion_file). A look at the folder doesn't miss one that a start would make.
-    pub fn onion_key(&self) -> Result<PublicKey, FileError> {
-        if !self.is_held() && !is_there(&self.onion_file()) {
-            return Ok(PublicKey::default());
+    pub fn onion_key(&self) -> OwnOnionKey {
+        OwnOnionKey {
+            path: self.onion_file(),
+            is_held: self.is_held(),
         }
-        let secret = config::read_key(&self.onion_file())?.expose_seed();
-        Ok(PublicKey(MontgomeryPoint::mul_base_clamped(secret).0))
     }
 
     /// The last acknowledged descriptor, if it is of this key and network. A damaged one is set
@@ -128,6 +126,24 @@ impl Folder {
                 tracing::warn!("the receipt is not saved: {error}");
             }
         }
+    }
+}
+
+/// The folder's [`onion_file`](Folder::onion_file).
+#[derive(Clone)]
+pub(crate) struct OwnOnionKey {
+    path: PathBuf,
+    is_held: bool,
+}
+
+impl OwnOnionKey {
+    /// Its public half. A look at the folder doesn't miss one that a start would make.
+    pub fn read(&self) -> Result<PublicKey, FileError> {
+        if !self.is_held && !is_there(&self.path) {
+            return Ok(PublicKey::default());
+        }
+        let secret = config::read_key(&self.path)?.expose_seed();
+        Ok(PublicKey(MontgomeryPoint::mul_base_clamped(secret).0))
     }
 }
 

@@ -5,6 +5,7 @@
 
 #![warn(missing_docs)]
 
+mod aside;
 mod claims;
 mod condition;
 mod config;

@@ -9,6 +9,7 @@ use tracing::{info, warn};
 
 use super::Relay;
 use super::serving::Live;
+use crate::aside::aside;
 use crate::credentials::Credentials;
 use crate::family::{self, Consent};
 use crate::key_watch::{GRACE, POLL_INTERVAL};
@@ -28,8 +29,11 @@ impl Relay {
         let (mut good_at, mut next_complaint) = (Instant::now(), Instant::now());
         let (mut seen, mut good_readings) = (None, 0);
         loop {
+            // Only a folder that has just answered is read in this task.
+            let files = self.files.clone();
+            let versions = aside(move || files.versions(), || self.note_hang()).await;
             let now = live.clock.now();
-            let versions = Some((self.files.versions(), self.merge_version(), now.is_some()));
+            let versions = Some((versions, self.merge_version(), now.is_some()));
             let mut own = live.credentials.lock().expect("no holder panics").clone();
             if versions != seen || own.check(now, 0).is_err() {
                 (seen, good_readings) = (versions, 0);
@@ -53,6 +57,12 @@ impl Relay {
             self.condition.notes().keys = trouble;
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    fn note_hang(&self) {
+        let trouble = "a look at the key files has not ended; the agent goes on as before";
+        warn!("{trouble}");
+        self.condition.notes().keys = Some(trouble.into());
     }
 
     /// Goes by the files' key, or by a better one if that is at fault. Returns the fault.

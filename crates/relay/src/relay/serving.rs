@@ -9,8 +9,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use lanternway_announce::{Addresses, Agent, Description, Key, ProbeLog, ToldClock, describe};
-use lanternway_files::config::{self, FileError};
-use lanternway_format::{Descriptor, Extras, PublicKey, Role, Standing};
+use lanternway_files::config;
+use lanternway_format::{Descriptor, Role, Standing};
 use lanternway_net::Backoff;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -21,11 +21,11 @@ use super::Relay;
 use crate::condition::MAX_SILENCE;
 use crate::credentials::Credentials;
 use crate::family::Consent;
-use crate::key_watch::follow_keys;
+use crate::key_watch::{AnnouncedKeys, follow_keys};
 use crate::ports::Ports;
 use crate::proofs::Prover;
 use crate::shared::Shared;
-use crate::{RelayConfig, RelayError, Settings, keys};
+use crate::{RelayConfig, RelayError, Settings};
 
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 
@@ -124,7 +124,7 @@ impl Relay {
         let (mut port, period) = (Some(port), self.network.schedule().length);
         loop {
             let (config, description) = (&setup.config, &live.description);
-            let keys = || self.read_keys(config);
+            let keys = AnnouncedKeys::of(config, &self.folder);
             setup = tokio::select! {
                 never = setup.addresses.follow(description) => match never {},
                 never = follow_keys(keys, description, &live.probes, period) => match never {},
@@ -237,7 +237,8 @@ impl Relay {
         if let Some(path) = own_key.filter(|_| self.folder.is_held()) {
             config::read_or_create_key(&path)?;
         }
-        (descriptor.profile.onion_key, descriptor.profile.extras) = self.read_keys(&config)?;
+        (descriptor.profile.onion_key, descriptor.profile.extras) =
+            AnnouncedKeys::of(&config, &self.folder).read()?;
         let last = last.and_then(Consent::of);
         let (family, family_fault) = match self.family(settings, is_key_new, last) {
             Ok(family) => (family, None),
@@ -282,16 +283,6 @@ impl Relay {
             _ => {}
         }
         Ok(descriptor)
-    }
-
-    fn read_keys(&self, config: &RelayConfig) -> Result<(PublicKey, Extras), FileError> {
-        let onion_key = match &config.settings.onion_key {
-            Some(path) => keys::read_onion_key(path)?,
-            None => self.folder.onion_key()?,
-        };
-        let second = config.second_key.as_deref().map(keys::read_onion_key);
-        let extras = Extras::new(&config.capabilities, second.transpose()?);
-        Ok((onion_key, extras))
     }
 }
 
