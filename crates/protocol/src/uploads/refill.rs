@@ -12,7 +12,6 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    ops::Bound::{Excluded, Unbounded},
     time::Duration,
 };
 
@@ -41,8 +40,8 @@ pub(crate) struct Refill(Option<Progress>);
 struct Progress {
     /// The peers that have been asked for every key. Only this is stored.
     done: BTreeSet<PublicKey>,
-    /// The last key that each of the others has answered for.
-    answered: BTreeMap<PublicKey, Place>,
+    /// What each of the others has answered for. A key's place changes with its revision, so the last won't do.
+    answered: BTreeMap<PublicKey, BTreeSet<Place>>,
     asked: BTreeMap<PublicKey, Vec<Place>>,
     /// The keys that we lack an upload of, by the list of this period.
     lacking: (Period, BTreeSet<Place>),
@@ -96,8 +95,7 @@ impl Refill {
         }
         progress.turn += 1;
         let peer = peers[progress.turn % peers.len()];
-        let after = progress.answered.get(&peer).map_or(Unbounded, Excluded);
-        let next = progress.lacking.1.range((after, Unbounded));
+        let next = (progress.lacking.1).difference(progress.answered.entry(peer).or_default());
         let keys = Vec::from_iter(next.take(KEYS_IN_A_PAGE).copied());
         if keys.is_empty() {
             progress.done.insert(peer);
@@ -127,10 +125,10 @@ impl Refill {
     ) {
         let Some(progress) = &mut self.0 else { return };
         let asked = progress.asked.remove(&from).unwrap_or_default();
-        let Some(last) = asked.last().filter(|(_, id)| *id == last) else {
+        if asked.last().is_none_or(|(_, id)| *id != last) {
             return;
-        };
-        progress.answered.insert(from, *last);
+        }
+        progress.answered.entry(from).or_default().extend(&asked);
         let mut keys = BTreeSet::from_iter(asked.iter().map(|(_, id)| *id));
         for certificate in certificates.into_iter().take(KEYS_IN_A_PAGE) {
             // The peer may know of a committee, or have a list, that we don't.

@@ -15,8 +15,8 @@ fn asking() -> Rig {
     rig
 }
 
-#[test]
-fn it_asks_first_for_the_latest_uploads_and_in_the_end_for_all() {
+/// It has a hundred keys to ask for, each with a higher revision than the last.
+fn lacking_a_hundred() -> Rig {
     let mut rig = Rig::with(|body| {
         list(body, 0..100);
         for (later, entry) in (0..).zip(&mut body.entries) {
@@ -26,8 +26,13 @@ fn it_asks_first_for_the_latest_uploads_and_in_the_end_for_all() {
     rig.restart_without(&[Disk, Journal]);
     rig.pass(2);
     rig.restart();
+    rig
+}
+
+/// What it asks seat 1 for in so many turns. That has nothing.
+fn asked_in(rig: &mut Rig, turns: usize) -> Vec<lanternway_format::Fingerprint> {
     let mut asked = Vec::new();
-    for _ in 0..60 {
+    for _ in 0..turns {
         rig.forget();
         rig.wait(RESEND);
         if let Some(keys) = find!(rig.sent(1), Message::AskReserve(keys) => keys) {
@@ -37,8 +42,24 @@ fn it_asks_first_for_the_latest_uploads_and_in_the_end_for_all() {
             asked.extend(keys);
         }
     }
+    asked
+}
+
+#[test]
+fn it_asks_first_for_the_latest_uploads_and_in_the_end_for_all() {
+    let mut rig = lacking_a_hundred();
+    let asked = asked_in(&mut rig, 60);
     let listed = rig.newest().body().entries.clone();
     assert!(asked.into_iter().eq(listed.iter().rev().map(|it| it.id())));
+}
+
+#[test]
+fn it_asks_for_a_key_whose_revision_rises_above_those_that_it_has_asked_for() {
+    let mut rig = lacking_a_hundred();
+    let (early, id) = (asked_in(&mut rig, 10), rig.newest().body().entries[0].id());
+    assert!(!early.is_empty() && !early.contains(&id));
+    rig.publish(|body| body.entries[0].profile.revision += 1000);
+    assert!(asked_in(&mut rig, 60).contains(&id));
 }
 
 /// Returns how many certificates it has afterwards.
