@@ -133,9 +133,8 @@ fn a_neighbour_keeps_out_no_newcomer_whose_uploads_must_come_from_another_addres
     beside_a_busy_neighbour(Ipv4Addr::new(127, 1, 0, 255), crate::senders::address(0, 1));
 }
 
-/// A known issue: such a change needs no probe, so nothing shows that it comes from the range.
+/// Such a change needs no probe, and the list shows that its relay runs in the range.
 #[test]
-#[should_panic(expected = "from elsewhere: true")]
 fn a_neighbour_keeps_out_no_change_whose_uploads_must_come_from_another_address() {
     for sender in [None, crate::senders::address(0, 1)] {
         let mut rig = Rig::with(|body| {

@@ -8,7 +8,7 @@ use lanternway_format::{
 };
 use lanternway_merge::budget::{Change, Charge, Limits, OverBudget, Part};
 
-use super::{Admitted, Ledger, Source, WaitingUpload, unpaid};
+use super::{Admitted, Ledger, Source, WaitingUpload, needs_probe, unpaid};
 use crate::{UploadError, context::Context, effects::Effects};
 
 /// One origin's uncertified uploads may take this part of a prefix's burst. That is more than an honest
@@ -96,10 +96,10 @@ impl Ledger {
                 self.budgets.check_behind(prefix, bytes, ahead)
             })
         });
-        // Only a probe or its sender shows that it is no stranger to the range. And a
+        // Only a probe, its running entry or its sender shows that it is no stranger to the range. And a
         // turn that could never come would hold up all that follow it.
         if let Err(OverBudget::Delta { prefix, .. }) = verdict
-            && (probed || !is_sent_from_elsewhere(profile, source))
+            && (probed || !needs_probe(cx, profile) || !is_sent_from_elsewhere(profile, source))
             && self.budgets.could_ever_take(prefix, bytes)
         {
             self.turns.wait(prefix, profile, bytes, cx.height());
