@@ -29,8 +29,8 @@ impl RelayCertificate {
     /// How far ahead one may expire. An offline machine's clock may be years fast.
     pub const MAX_LIFE: Duration = Duration::from_secs(400 * 86_400);
 
-    /// The first merge version under which authorities take a signing key. Release 0.5.1 runs the earlier ones, and
-    /// couldn't read a certified upload that had one.
+    /// The first merge version under which authorities take a signing key for a relay that isn't listed. Those of
+    /// release 0.6 take none at all under the earlier ones.
     pub const MERGE_VERSION: u32 = 7;
 
     /// The revisions that belong to a key which is made `now`, and to no earlier one. The key may sign lower ones too.
@@ -119,7 +119,7 @@ pub enum RelayCertificateError {
     )]
     Superseded,
     #[error(
-        "this network uses merge version {0}, which takes no signing keys; run the agent with the identity key until it moves on"
+        "this network uses merge version {0}, which takes signing keys only for listed relays; run the agent with the identity key until it moves on"
     )]
     NotTaken(u32),
 }

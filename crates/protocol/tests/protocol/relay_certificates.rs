@@ -125,11 +125,43 @@ fn only_the_identity_key_makes_or_changes_a_certificate() {
 }
 
 #[test]
-fn signing_keys_wait_until_every_authority_that_counts_can_read_them() {
-    let mut rig = rig(6);
+fn a_signing_key_brings_no_relay_into_a_list_that_forgets_revocations() {
+    let mut rig = Rig::with(|body| body.merge_version = 6);
     let said = under(&rig, certificate(&rig, 1, 7, rig.time() + DAY), |_| {});
     assert!(!rig.accepts(&said));
     assert_eq!(rig.upload(&said).err(), refused(NotTaken(6)));
+}
+
+#[test]
+fn after_an_order_back_a_listed_relay_changes_and_leaves_by_a_signing_key_that_counts() {
+    let now = rig(6).time();
+    for standing in [Standing::Active, Standing::Leaving] {
+        for (expires, expected) in [(now + DAY, None), (now, refused(Expired(now)))] {
+            let said = under(&rig(6), certificate(&rig(6), 1, 7, expires), |it| {
+                (it.profile.standing, it.published) = (standing, now - millis(1000))
+            });
+            assert_eq!(rig(6).accepts(&said), expected.is_none());
+            assert_eq!(rig(6).upload(&said).err(), expected);
+        }
+    }
+}
+
+/// A known limit. A consent names no time, and a family's key has no other way to speak.
+#[test]
+#[should_panic(expected = "it is still in the family")]
+fn a_relay_that_its_family_has_stopped_certifying_is_out_of_it() {
+    let mut rig = rig(7);
+    let (family, identity) = (
+        testing::key("family", 0),
+        testing::entry(1).profile.identity,
+    );
+    let consent = family.sign(&Descriptor::family_statement(&rig.net.network, identity));
+    rig.pass(200);
+    let said = rig.descriptor(1, |it| {
+        (it.profile.family, it.family_proof) = (Some(family.public()), Some(consent));
+        it.profile.revision = revision::at(rig.time());
+    });
+    assert!(rig.upload(&said).is_err(), "it is still in the family");
 }
 
 #[test]

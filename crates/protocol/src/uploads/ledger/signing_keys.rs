@@ -13,7 +13,10 @@ pub(super) fn check(cx: &Context, descriptor: &SignedDescriptor) -> Result<(), U
         return Ok(());
     };
     let verdict = match cx.newest_body().ok_or(UploadError::NotReady)?.merge_version {
-        old @ ..RelayCertificate::MERGE_VERSION => Err(RelayCertificateError::NotTaken(old)),
+        // Such a list forgets a revocation with the entry, so a thief could bring the relay back.
+        old @ ..RelayCertificate::MERGE_VERSION if cx.listed(descriptor.profile()).is_none() => {
+            Err(RelayCertificateError::NotTaken(old))
+        }
         _ => certificate.check_time(cx.now.wall),
     };
     Ok(verdict.map_err(DescriptorError::from)?)
