@@ -27,3 +27,15 @@ Another model then broke this fix in two ways. A relay that was crowded out and 
 **Cost.** A hit has a further field. A bad relay that leaves before the fifth vote escapes if another relay comes to the very address of its hit meanwhile. Operators must then name its id.
 
 **What is left.** Within the week, the relay is still sanctioned with a newcomer elsewhere in the range (`a_relay_is_spared_by_a_sanction_of_a_newcomer_next_door`, expected to fail). So it is with a cache, with a tenant that came while the relay was still listed as running there or before the hit, and under merge version 7. Nothing shows whom the last operators mean, and a pardon frees it.
+
+**Why that stays.** Take two histories with the same files, uploads and votes. In one the last two operators mean the relay that fled, and in the other the newcomer. Any rule is wrong in one of them, so the choice is which error to make. The rule "a newcomer in the range frees it" was counted on Tor's lists of 10, 11 and 17 January 2026, for each of 9,629 relays:
+
+| It would be freed by a stranger that comes to | Within a day | Within a week |
+|---|---|---|
+| Its /16 | 6% | 31% |
+| Its /24 | 2% | 12% |
+| Its address, which is today's rule | under 0.5% | under 0.5% |
+
+Those are lower bounds, since only two lists were compared. The other error needs such a stranger too, and also that it is bad, and that two operators name for it a range that three others already have. It leaves the relay as it would have been had it stayed. So the rule stays.
+
+A lead said that `Past::of` applies tenants' marks to the records of dropped relays. It would, but no merge version writes one there, as `the_record_of_a_relay_that_was_crowded_out_has_no_tenants` shows.

@@ -21,6 +21,6 @@ About 175 further seeds from 776000 had four more late lists, which weren't trac
 
 In seed 776150 one relay uploads 20 times in 9 s, and the limit is 16 waiting revisions. Its last origin still has room for it, but four peers on fast links refuse it as too frequent. So the origin answers after 10 s that it found no quorum. The links' speed isn't the cause: the burst draws its 100 uploads from only nine relays.
 
-The check excused such a relay only if the origin itself named the limit. It now also takes "no quorum" for it, as it does for a crowd that is past its budget. The relay is still told the wrong cause, since an acceptance gives no reason for what it leaves out.
+The check excused such a relay only if the origin itself named the limit. It now also takes "no quorum" for it, as it does for a crowd that is past its budget. That excuse went when [the origin learned to name the cause](too-often-passed-for-no-quorum.md).
 
 The earlier refusals were on other commits, and may have had another cause.

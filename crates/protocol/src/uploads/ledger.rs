@@ -19,12 +19,13 @@ use lanternway_merge::{
 };
 
 use super::{
-    Holdings, Target,
+    Holdings, Reposter, Target,
     probes::{Probes, needs_probe},
     retirements::{MAX_ASKED_KEYS, Retirements},
     revisions::{self, Place, Revisions},
     senders::Sender,
     signatures::Signatures,
+    unfinished::Unfinished,
     waiting::{WaitingList, WaitingUpload},
 };
 use crate::{
@@ -63,6 +64,9 @@ pub(crate) struct Ledger {
     /// What a certificate or a document has just overtaken. The origin takes these out, and refuses those
     /// that it has open.
     pub(super) overtaken: BTreeMap<Digest, u32>,
+    /// The keys that we have just refused as too frequent. The origin takes these out too.
+    pub(super) too_frequent: BTreeSet<Fingerprint>,
+    unfinished: Unfinished,
     pub probes: Probes,
 }
 
@@ -122,17 +126,24 @@ impl Ledger {
         cx: &Context,
         effects: &mut Effects,
         stored: &Stored,
-        held: &Holdings,
+        (held, reposter): (&Holdings, &Reposter),
         signatures: Signatures,
     ) -> Result<Self, StartError> {
         let mut budgets = Budgets::after(cx.network(), cx.newest_body());
         let waiting = WaitingList::restore(stored, &mut budgets)?;
         let mut revisions = Revisions::default();
         let charged = waiting.all().map(|it| (it.revision(), it.height));
-        for (key, height) in charged.chain(signatures.revisions()) {
-            revisions.accept(key, height);
+        charged.for_each(|(key, height)| revisions.accept(key, height));
+        let mut unfinished = Unfinished::default();
+        for (descriptor, height) in signatures.all() {
+            match descriptor.profile().standing {
+                Standing::Retired if reposter.signed(&descriptor.digest()).is_some() => {}
+                Standing::Retired => unfinished.handle_accepted(cx, &descriptor),
+                _ => revisions.accept(revisions::key(&descriptor), height),
+            }
         }
         let mut ledger = Self {
+            unfinished,
             waiting,
             signatures,
             revisions,
@@ -145,6 +156,7 @@ impl Ledger {
             turns: Turns::default(),
             inquiry: Inquiry::default(),
             overtaken: BTreeMap::new(),
+            too_frequent: BTreeSet::new(),
             probes: Probes::default(),
         };
         ledger.handle_document(cx, effects, held);
@@ -173,7 +185,9 @@ impl Ledger {
                 return Err(DescriptorError::NoExtras(newest.merge_version).into());
             }
         }
-        let posted = match source.is_renewal() {
+        let is_finished = profile.standing == Standing::Retired
+            && matches!(source, Source::Peer { origin, .. } if self.unfinished.excuses_date(cx, origin, descriptor));
+        let posted = match source.is_renewal() || is_finished {
             // Its date was judged when it was first accepted.
             true => descriptor.descriptor().published,
             false => cx.now.wall,
@@ -263,6 +277,7 @@ impl Ledger {
         let (profile, part) = (descriptor.profile(), source.part());
         let (id, listed) = (profile.identity.id(), cx.listed(profile));
         if (self.new_revisions.get(&id)).is_some_and(|it| !it.has_room_for(descriptor)) {
+            self.too_frequent.insert(id);
             return Err(UploadError::TooOften);
         }
         let earlier = self.waiting.of(id);
@@ -385,8 +400,23 @@ impl Ledger {
         }
         if !source.is_renewal() {
             self.signatures.keep(effects, descriptor, source.height(cx));
+            if source.part() == Part::Peer {
+                self.unfinished.handle_accepted(cx, descriptor);
+            }
         }
         Ok(Admitted::Now)
+    }
+
+    /// The [unfinished](super::unfinished) retirements to post now.
+    pub fn due_retirements(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+    ) -> Vec<SignedDescriptor> {
+        let mut unfinished = std::mem::take(&mut self.unfinished);
+        let due = unfinished.due(cx, effects, |id| self.is_retired(cx, id));
+        self.unfinished = unfinished;
+        due
     }
 
     /// Whether an admitted upload is a retirement, or is paid for by its entry's own allowance.
@@ -404,6 +434,8 @@ impl Ledger {
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
         self.restatements.clear();
         self.new_revisions.clear();
+        self.too_frequent.clear();
+        self.unfinished.handle_document();
         self.turns.handle_document(cx.height());
         self.retirements.handle_document(cx, held);
         self.revisions.expire(cx.height());

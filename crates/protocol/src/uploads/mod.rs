@@ -42,6 +42,7 @@ mod stamper;
 mod thin_links;
 mod tickets;
 mod undone;
+mod unfinished;
 mod waiting;
 
 use std::net::{IpAddr, SocketAddr};
@@ -110,7 +111,7 @@ impl Uploads {
         Ok(Self {
             origin: Origin::default(),
             acceptor: Acceptor::default(),
-            ledger: Ledger::restore(cx, effects, stored, &held, signatures)?,
+            ledger: Ledger::restore(cx, effects, stored, (&held, &reposter), signatures)?,
             held,
             reserve,
             refill: Refill::restore(stored)?,

@@ -26,7 +26,7 @@ use super::{
     quota::{OwnQuota, Purse},
     receipts::Receipts,
     senders::Sender,
-    tickets::Tickets,
+    tickets::{NO_TICKET, Tickets},
 };
 use crate::{Pace, UploadError, context::Context, effects::Effects, message::Batch};
 use repeats::Repeats;
@@ -90,7 +90,8 @@ impl Origin {
         let opened = opened.and_then(|descriptor| {
             let profile = descriptor.profile();
             let (is_probed, entry) = (needs_probe(cx, profile), cx.listed(profile));
-            (self.tickets).open(ticket, Sender::new(sender), is_probed, entry)?;
+            let relay = (profile.identity.id(), entry);
+            (self.tickets).open(ticket, Sender::new(sender), is_probed, relay)?;
             Ok(descriptor)
         });
         match opened {
@@ -144,6 +145,7 @@ impl Origin {
 
     pub fn handle_document(&mut self, cx: &Context) {
         self.quota.handle_document(cx.height());
+        self.tickets.handle_document();
         self.carried = Carried::default();
     }
 
@@ -158,6 +160,7 @@ impl Origin {
         next: Option<Period>,
     ) {
         self.tickets.forget_old_receipts(cx);
+        (self.tickets.too_frequent).extend(mem::take(&mut ledger.too_frequent));
         // After a hand-over nobody stamps the old committee's batches. Their uploads start again,
         // so that the relays notice only a delay.
         for bytes in self.receipts.withdraw(cx.committee.epoch()) {
@@ -175,6 +178,11 @@ impl Origin {
             match verdict {
                 Ok(()) => self.admit(cx, effects, ledger, upload, false),
                 Err(error) => self.tickets.refuse(effects, upload.ticket, error),
+            }
+        }
+        if heading.is_ok() {
+            for retirement in ledger.due_retirements(cx, effects) {
+                self.post_own(cx, effects, ledger, retirement);
             }
         }
         // The two queues take turns at the links' room.
@@ -198,6 +206,29 @@ impl Origin {
             self.tickets.is_waiting(digest)
         });
         self.tickets.expire(effects, &too_few_holders(cx));
+    }
+
+    /// Passes on a retirement that no relay waits for here. Its key's reserve pays, so no sender loses room by it.
+    fn post_own(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        ledger: &Ledger,
+        descriptor: SignedDescriptor,
+    ) {
+        let queued = Queued {
+            ticket: NO_TICKET,
+            sender: Sender::new(None),
+            until: cx.after(cx.timing.upload),
+            descriptor,
+        };
+        let purse = (self.quota).find(cx, ledger.rules(), queued.sender, &queued.descriptor);
+        if let Ok(purse @ (Purse::Reserve | Purse::Paid)) = purse
+            && self.tickets.enter_queue(effects, &queued)
+        {
+            (self.quota).charge(cx, queued.sender, &queued.descriptor, purse);
+            self.queues[0].push(queued, true);
+        }
     }
 
     /// Checks the new uploads' signatures, many at a time, and admits those that are good.

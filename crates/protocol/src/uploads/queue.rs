@@ -5,7 +5,7 @@
 //!
 //! Enough ranges would still keep it waiting too long. So *urgent* uploads go before all others: a listed
 //! relay's retirement, and a change that its own allowance pays for. A key has few of those, so no flood of
-//! them can be kept up.
+//! them can be kept up. Half of the rest is for the first uploads of ranges that have been quiet, as a flood's haven't.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -21,6 +21,9 @@ use crate::effects::Effects;
 /// Bytes are counted in this many parts, and each range's part of an upload is rounded down. If
 /// `served` ran ahead of the ranges that stay in the queue, every other would be placed ever further back.
 const PARTS_OF_A_BYTE: u128 = 1 << 32;
+
+/// A range is quiet once it has sent nothing for so long.
+const QUIET_TIME: Duration = Duration::from_secs(60);
 
 pub(super) struct Queued {
     pub ticket: u64,
@@ -43,21 +46,38 @@ impl Queued {
 #[derive(Default)]
 pub(super) struct Queue {
     urgent: Line,
+    firsts: Line,
     others: Line,
+    /// How many more bytes `firsts` has had than `others`, while both have had some waiting.
+    firsts_lead: isize,
+    /// The `until` of each range's last upload, unless that was old at the time of `pruned`.
+    last_uploads: BTreeMap<Prefix, Duration>,
+    pruned: Duration,
     /// Those that had their turn while they were [held back](super::copies). They keep it.
     set_aside: VecDeque<Queued>,
 }
 
 impl Queue {
     pub fn len(&self) -> usize {
-        self.urgent.len + self.others.len + self.set_aside.len()
+        self.urgent.len + self.firsts.len + self.others.len + self.set_aside.len()
     }
 
     pub fn push(&mut self, upload: Queued, is_urgent: bool) {
         match is_urgent {
             true => self.urgent.push(upload),
+            false if self.ends_a_quiet(&upload) => self.firsts.push(upload),
             false => self.others.push(upload),
         }
+    }
+
+    fn ends_a_quiet(&mut self, upload: &Queued) -> bool {
+        let is_recent = |last: &Duration| upload.until < *last + QUIET_TIME;
+        if !is_recent(&self.pruned) {
+            self.last_uploads.retain(|_, it| is_recent(it));
+            self.pruned = upload.until;
+        }
+        let last = |range| self.last_uploads.insert(range, upload.until);
+        (upload.sender.range().map(last)).is_some_and(|it| !it.as_ref().is_some_and(is_recent))
     }
 
     /// Takes a batch of those that need one. It ends with the upload that uses up this room.
@@ -72,7 +92,7 @@ impl Queue {
             && room_bytes > 0
             && let Some(upload) = (self.urgent.pop())
                 .or_else(|| self.set_aside.pop_front())
-                .or_else(|| self.others.pop())
+                .or_else(|| self.pop_ordinary())
         {
             if is_held_back(&upload) {
                 held_back.push(upload);
@@ -85,9 +105,24 @@ impl Queue {
         batch
     }
 
+    /// The two lines get equal bytes, or many ranges that each came once would hold up all the rest.
+    fn pop_ordinary(&mut self) -> Option<Queued> {
+        if self.firsts.len == 0 || self.others.len == 0 {
+            self.firsts_lead = 0;
+            return self.firsts.pop().or_else(|| self.others.pop());
+        }
+        let (upload, sign) = match self.firsts_lead <= 0 {
+            true => (self.firsts.pop()?, 1),
+            false => (self.others.pop()?, -1),
+        };
+        self.firsts_lead += sign * upload.descriptor.bytes().len() as isize;
+        Some(upload)
+    }
+
     /// Takes those that have no more than this left of their time.
     pub fn expire(&mut self, effects: &mut Effects, needed: Duration) -> Vec<Queued> {
         let mut late = self.urgent.expire(effects, needed);
+        late.extend(self.firsts.expire(effects, needed));
         late.extend(self.others.expire(effects, needed));
         for upload in mem::take(&mut self.set_aside) {
             match upload.is_late(effects, needed) {

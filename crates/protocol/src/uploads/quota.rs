@@ -11,7 +11,7 @@ use lanternway_format::{
 };
 
 use super::{
-    senders::{Held, Sender},
+    senders::{Held, Scarce, Sender},
     share::most_newcomers,
 };
 use crate::{UploadError, context::Context};
@@ -74,7 +74,7 @@ pub(super) struct OwnQuota {
     reserved: BTreeSet<(Fingerprint, bool)>,
     /// All but the reserve.
     common: Held<64>,
-    newcomers: Held<8>,
+    newcomers: Scarce<8>,
     unlisted_retirements: Held<4>,
     /// The ranges that have lately sent one of those, and at which height.
     retiring_ranges: BTreeMap<Prefix, Height>,
@@ -86,15 +86,18 @@ pub(super) enum Purse {
     Paid,
     Reserve,
     Common,
-    Newcomer,
+    /// With the most that there may be.
+    Newcomer(usize),
     UnlistedRetirement,
 }
 
 impl OwnQuota {
     pub fn handle_document(&mut self, height: Height) {
-        let mut retiring_ranges = std::mem::take(self).retiring_ranges;
-        retiring_ranges.retain(|_, then| height.since(*then) < RETIREMENT_MEMORY);
-        self.retiring_ranges = retiring_ranges;
+        let old = std::mem::take(self);
+        (self.retiring_ranges, self.newcomers) = (old.retiring_ranges, old.newcomers);
+        (self.retiring_ranges).retain(|_, then| height.since(*then) < RETIREMENT_MEMORY);
+        self.newcomers.held = Held::default();
+        self.newcomers.handle_document();
     }
 
     /// Finds room for an upload, without taking it.
@@ -130,11 +133,10 @@ impl OwnQuota {
             let refusal = UploadError::Share("retirements of unlisted keys");
             has_room.then_some(Purse::UnlistedRetirement).ok_or(refusal)
         } else {
-            let has_room = self
-                .newcomers
-                .has_scarce_room(sender, most_newcomers(cx, rules));
+            let most = most_newcomers(cx, rules);
+            let has_room = self.newcomers.has_room(sender, most);
             let refusal = UploadError::Share("new relays in this period");
-            has_room.then_some(Purse::Newcomer).ok_or(refusal)
+            has_room.then_some(Purse::Newcomer(most)).ok_or(refusal)
         }
     }
 
@@ -154,9 +156,9 @@ impl OwnQuota {
                 self.reserved.insert((profile.identity.id(), retires));
             }
             Purse::Common => self.common.take(sender),
-            Purse::Newcomer => {
+            Purse::Newcomer(most) => {
                 self.common.take(sender);
-                self.newcomers.take(sender);
+                self.newcomers.take(sender, most);
             }
             Purse::UnlistedRetirement => {
                 self.common.take(sender);

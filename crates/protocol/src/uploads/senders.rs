@@ -13,6 +13,11 @@ const HOSTS_IN_A_RANGE: usize = 4;
 /// This part of a small limit is kept for ranges that hold none of it.
 const FIRST_PLACES_PART: usize = 4;
 
+/// And this part for those that have had none of it for so many documents. It is small, since a lesser flood leaves
+/// it unused.
+const RATIONED_PART: usize = 16;
+const RATION_DOCUMENTS: u8 = 24;
+
 /// The IPv4 address or IPv6 /64 that an upload came from, and its /16 or /32. In a test network all
 /// relays may share one address, so there it is unknown and nothing is divided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,13 +58,6 @@ impl<const PART: usize> Held<PART> {
         free > 0 && parts.all(|(prefix, part)| held(prefix) * part < free)
     }
 
-    /// As [`has_room`](Self::has_room), for a limit that a few dozen ranges could use up by their parts.
-    /// Its last places go one to a range, so that it takes as many ranges as there are of those.
-    pub fn has_scarce_room(&self, sender: Sender, limit: usize) -> bool {
-        let is_first = (sender.range()).is_none_or(|range| !self.by_prefix.contains_key(&range));
-        self.has_room(sender, limit) && (is_first || self.total < limit - limit / FIRST_PLACES_PART)
-    }
-
     pub fn take(&mut self, Sender(prefixes): Sender) {
         self.total += 1;
         for prefix in prefixes.into_iter().flatten() {
@@ -75,5 +73,40 @@ impl<const PART: usize> Held<PART> {
                 self.by_prefix.insert(prefix, held - 1);
             }
         }
+    }
+}
+
+/// A limit that a few dozen ranges could use up by their parts. Its last places go one to a range, and the very last
+/// only to ranges that haven't had one lately. So a flood that goes on needs new ranges all the time.
+#[derive(Default)]
+pub(super) struct Scarce<const PART: usize> {
+    pub held: Held<PART>,
+    /// The ranges that have had one of the very last places, and for how many more documents that counts.
+    served: BTreeMap<Prefix, u8>,
+}
+
+impl<const PART: usize> Scarce<PART> {
+    pub fn has_room(&self, sender: Sender, limit: usize) -> bool {
+        let has_turn = |range| {
+            !(self.is_in_last(FIRST_PLACES_PART, limit) && self.held.by_prefix.contains_key(&range)
+                || self.is_in_last(RATIONED_PART, limit) && self.served.contains_key(&range))
+        };
+        self.held.has_room(sender, limit) && sender.range().is_none_or(has_turn)
+    }
+
+    pub fn take(&mut self, sender: Sender, limit: usize) {
+        if self.is_in_last(RATIONED_PART, limit) {
+            (self.served).extend(sender.range().map(|it| (it, RATION_DOCUMENTS)));
+        }
+        self.held.take(sender);
+    }
+
+    pub fn handle_document(&mut self) {
+        self.served.values_mut().for_each(|left| *left -= 1);
+        self.served.retain(|_, left| *left > 0);
+    }
+
+    fn is_in_last(&self, part: usize, limit: usize) -> bool {
+        self.held.total >= limit - limit / part
     }
 }

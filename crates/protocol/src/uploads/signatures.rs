@@ -7,13 +7,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternway_format::{Digest, Height, PublicKey, SignedDescriptor, Standing, binary};
+use lanternway_format::{Digest, Height, PublicKey, SignedDescriptor, binary};
 use lanternway_merge::is_expired;
 
-use super::{
-    Holdings,
-    revisions::{self, Key},
-};
+use super::Holdings;
 use crate::{
     Certified, Stored,
     context::Context,
@@ -108,12 +105,9 @@ impl Signatures {
         self.unproven_bytes.insert(from, taken);
     }
 
-    /// Those that take a revision, as a retirement doesn't.
-    pub fn revisions(&self) -> impl Iterator<Item = (Key, Height)> {
+    pub fn all(&self) -> impl Iterator<Item = (SignedDescriptor, Height)> {
         self.kept.values().filter_map(|(height, bytes)| {
-            let descriptor = SignedDescriptor::parse(bytes.clone()).ok()?;
-            (descriptor.profile().standing != Standing::Retired)
-                .then(|| (revisions::key(&descriptor), *height))
+            Some((SignedDescriptor::parse(bytes.clone()).ok()?, *height))
         })
     }
 

@@ -16,7 +16,7 @@ use lanternway_format::{Digest, Entry, Fingerprint, Height, MAX_BATCH_LEAD, Peri
 
 use super::{
     queue::Queued,
-    senders::{Held, Sender},
+    senders::{Held, Scarce, Sender},
 };
 use crate::{
     UploadError,
@@ -38,6 +38,9 @@ const MAX_PROBED_ENTRIES: usize = 128;
 /// silent address never makes another sender's probe wait.
 pub const MAX_PROBES_OF_AN_ORIGIN: usize = MAX_PROBED_UPLOADS + MAX_PROBED_ENTRIES;
 
+/// Stands for an upload that nobody waits for, and that gets no reply.
+pub(super) const NO_TICKET: u64 = u64::MAX;
+
 /// An upload's place among the probed.
 #[derive(Clone, Copy)]
 enum Probed {
@@ -57,12 +60,15 @@ pub(super) struct Made {
 
 #[derive(Default)]
 pub(super) struct Tickets {
-    open: BTreeMap<u64, (Sender, Probed)>,
+    open: BTreeMap<u64, (Sender, Probed, Fingerprint)>,
+    /// The keys that have had too many revisions since the newest document. Peers may have counted others
+    /// first, and refuse the one that we took. They say so only by their silence.
+    pub too_frequent: BTreeSet<Fingerprint>,
     /// Those of them whose senders have hung up, most often with another origin's receipt.
     abandoned: BTreeSet<u64>,
     places: Held<64>,
-    probed_places: Held<4>,
-    entry_places: Held<4>,
+    probed_places: Scarce<4>,
+    entry_places: Scarce<4>,
     probed_entries: BTreeSet<Fingerprint>,
     /// How many copies of each descriptor are in the queues.
     queued: BTreeMap<Digest, usize>,
@@ -81,7 +87,7 @@ impl Tickets {
         ticket: u64,
         sender: Sender,
         is_probed: bool,
-        listed: Option<&Entry>,
+        (relay, listed): (Fingerprint, Option<&Entry>),
     ) -> Result<(), UploadError> {
         // A test network has no senders to protect from each other, and its probes take no time.
         let is_probed = is_probed && sender.range().is_some();
@@ -90,11 +96,8 @@ impl Tickets {
         }
         let probed = if !is_probed {
             Probed::No
-        } else if self
-            .probed_places
-            .has_scarce_room(sender, MAX_PROBED_UPLOADS)
-        {
-            self.probed_places.take(sender);
+        } else if self.probed_places.has_room(sender, MAX_PROBED_UPLOADS) {
+            self.probed_places.take(sender, MAX_PROBED_UPLOADS);
             Probed::AsSender
         } else {
             let entry = listed.ok_or(UploadError::Share("probes"))?;
@@ -104,24 +107,30 @@ impl Tickets {
             )
         };
         self.places.take(sender);
-        self.open.insert(ticket, (sender, probed));
+        self.open.insert(ticket, (sender, probed, relay));
         Ok(())
     }
 
     /// Gives an upload whose signature is good the place that it claims, if it claims one.
     pub fn handle_signed(&mut self, ticket: u64) -> Result<(), UploadError> {
-        if let Some((_, probed)) = self.open.get_mut(&ticket)
+        if let Some((_, probed, _)) = self.open.get_mut(&ticket)
             && let Probed::Claims(id, home) = *probed
         {
-            if !(self.entry_places.has_scarce_room(home, MAX_PROBED_ENTRIES)
+            if !(self.entry_places.has_room(home, MAX_PROBED_ENTRIES)
                 && self.probed_entries.insert(id))
             {
                 return Err(UploadError::Share("probes"));
             }
-            self.entry_places.take(home);
+            self.entry_places.take(home, MAX_PROBED_ENTRIES);
             *probed = Probed::AsEntry(id, home);
         }
         Ok(())
+    }
+
+    pub fn handle_document(&mut self) {
+        self.too_frequent.clear();
+        self.probed_places.handle_document();
+        self.entry_places.handle_document();
     }
 
     pub fn abandon(&mut self, ticket: u64) {
@@ -131,7 +140,7 @@ impl Tickets {
     }
 
     pub fn sender(&self, ticket: u64) -> Sender {
-        (self.open.get(&ticket)).map_or(Sender::new(None), |(sender, _)| *sender)
+        (self.open.get(&ticket)).map_or(Sender::new(None), |(sender, ..)| *sender)
     }
 
     /// Takes an admitted upload. Returns whether it must wait in a queue.
@@ -220,15 +229,21 @@ impl Tickets {
         self.reply(effects, ticket, Err(error));
     }
 
-    fn reply(&mut self, effects: &mut Effects, ticket: u64, result: Result<Made, UploadError>) {
-        if let Some((sender, probed)) = self.open.remove(&ticket) {
+    fn reply(&mut self, effects: &mut Effects, ticket: u64, mut result: Result<Made, UploadError>) {
+        if ticket == NO_TICKET {
+            return;
+        }
+        if let Some((sender, probed, relay)) = self.open.remove(&ticket) {
+            if matches!(result, Err(UploadError::NoQuorum)) && self.too_frequent.contains(&relay) {
+                result = Err(UploadError::TooOften);
+            }
             self.abandoned.remove(&ticket);
             self.places.release(sender);
             match probed {
                 Probed::No | Probed::Claims(..) => {}
-                Probed::AsSender => self.probed_places.release(sender),
+                Probed::AsSender => self.probed_places.held.release(sender),
                 Probed::AsEntry(id, home) => {
-                    self.entry_places.release(home);
+                    self.entry_places.held.release(home);
                     self.probed_entries.remove(&id);
                 }
             }

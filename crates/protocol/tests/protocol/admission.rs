@@ -253,6 +253,19 @@ fn sixteen_revisions_of_a_relay_may_wait_to_be_listed() {
 }
 
 #[test]
+fn a_relay_that_used_its_revisions_elsewhere_meanwhile_is_told_so() {
+    for (elsewhere, cause) in [(15, UploadError::NoQuorum), (16, UploadError::TooOften)] {
+        let mut rig = crate::senders::unanswered(2);
+        let ticket = rig.post([&rig.revision(1, 2)])[0];
+        for revision in 0..elsewhere {
+            rig.accepts(&rig.revision(1, 3 + revision));
+        }
+        rig.wait(millis(11_000));
+        assert_eq!(rig.world.replies.remove(&ticket), Some(Err(cause)));
+    }
+}
+
+#[test]
 fn a_retirement_needs_no_probe_or_new_revision_and_passes_the_reject_list() {
     let mut rig = Rig::with(|body| {
         list(body, [1]);

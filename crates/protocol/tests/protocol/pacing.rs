@@ -278,6 +278,24 @@ fn one_range_with_the_longest_descriptors_delays_another_by_one_batch_at_the_cut
 }
 
 #[test]
+fn a_lasting_flood_from_a_hundred_ranges_does_not_delay_a_range_that_has_been_quiet() {
+    let mut rig = Rig::with(|body| list(body, 0..2001));
+    rig.script([8], |peer| peer.tells = false);
+    for wave in 0..10 {
+        for range in 0..100 {
+            rig.sender = address(range, 0);
+            let first = 200 * wave + 2 * range;
+            rig.post(&longest(&rig, first..first + 2));
+        }
+        rig.wait(millis(3000));
+    }
+    rig.sender = address(100, 0);
+    let ticket = rig.post(&longest(&rig, 2000..2001))[0];
+    rig.wait(2 * RESEND);
+    assert!(matches!(rig.world.replies.get(&ticket), Some(Ok(_))));
+}
+
+#[test]
 fn ranges_that_come_one_after_another_do_not_use_up_an_origins_share() {
     let mut rig = Rig::with(|body| list(body, 0..1300));
     rig.script([8], |peer| peer.tells = false);

@@ -429,7 +429,8 @@ fn a_late_upload_is_renewed_though_the_one_before_it_has_the_same_date() {
     assert!(renews(&mut rig, &late));
 }
 
-/// A known limit. The last holder of an acknowledged upload sends the very same request.
+/// A known limit. The last holder of an acknowledged upload sends the very same request. It comes to this only if
+/// those that accepted the retirement couldn't [finish it](crate::kept_retirements).
 #[test]
 #[should_panic(expected = "the liar has it listed")]
 fn a_liar_can_not_have_a_retirement_renewed_that_nobody_has_stamped() {

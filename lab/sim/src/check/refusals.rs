@@ -114,8 +114,7 @@ impl Checks {
             {
                 true
             }
-            // Its origin may have seen fewer of them than the peers that refuse it.
-            UploadError::TooOften | UploadError::NoQuorum if has_uploaded_often(facts, *at) => true,
+            UploadError::TooOften if has_uploaded_often(facts, *at) => true,
             _ => facts.relays.of(&profile.identity).has_rival(profile),
         };
         if is_relays_own_doing || !facts.relays.is_running(&profile.identity, facts.now) {

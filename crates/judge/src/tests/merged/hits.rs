@@ -354,7 +354,7 @@ async fn a_relay_is_spared_by_a_sanction_of_the_next_days_tenant() {
     }
 }
 
-/// A known issue. To spare it would free a bad relay whenever anyone joins the range that it has left.
+/// A known limit. To spare it would free a bad relay whenever anyone joins the range that it has left.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "sanctioned with the newcomer")]
 async fn a_relay_is_spared_by_a_sanction_of_a_newcomer_next_door() {
