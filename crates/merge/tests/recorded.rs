@@ -198,7 +198,7 @@ fn the_lead_of_revisions_rises_with_the_first_list_that_names_a_voiding_and_neve
         first: Period(first),
         last: Period(last),
     };
-    let (mut world, void) = (World::new([]), run(500, 600));
+    let (mut world, void) = (World::new([]), run(5, 5));
     world.only = Some(Version::V8);
     let files = [vec![], vec![void]].map(|runs| {
         let period = std::time::Duration::from_secs(60);
@@ -227,6 +227,21 @@ fn the_lead_of_revisions_rises_with_the_first_list_that_names_a_voiding_and_neve
         revision_lead(&files[1], Some(&late)).as_secs(),
         366 * 86_400
     );
+}
+
+/// Uploads that were signed by the clocks of those periods are ahead of the true time.
+#[test]
+fn a_voiding_of_periods_that_may_have_been_signed_ahead_has_its_lead_at_once() {
+    let mut world = World::new([]);
+    let list = world.step(1, UP, &[]).clone();
+    let days = [3, 4].map(|ahead| {
+        let (first, last) = (list.period.next(), Period(list.period.0 + ahead));
+        let (start, period) = (list.valid_after, std::time::Duration::from_secs(60));
+        let void = vec![VoidPeriods { first, last }];
+        let file = testing::TestNetwork::with(start, period, |it| it.void = void);
+        revision_lead(&file.network, Some(&list)).as_secs() / 86_400
+    });
+    assert_eq!(days, [0, 366]);
 }
 
 #[test]

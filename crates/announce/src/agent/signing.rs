@@ -39,6 +39,8 @@ pub(super) struct Order {
     pub start: Option<AuthoritiesTime>,
     /// Whether it reached them at its start, and how many voidings there had been by then.
     pub outset: Option<(bool, u32)>,
+    /// The lead that may have been added since then.
+    later_lead_s: u32,
     /// Above each revision that its key is known to have signed.
     least: u32,
     /// The first that it signed.
@@ -129,9 +131,17 @@ impl Agent {
         let order = &mut self.order;
         order.own.clear();
         let is_ahead = own.revision > now.saturating_add(margin_s + 1);
-        let needs_leap = is_ahead && own.standing != Standing::Retired;
-        order.is_settled |= !needs_leap || order.leap.take() == Some(own.revision);
-        order.leap = (own.revision.checked_add(LEAP)).filter(|it| !order.is_settled && *it <= last);
+        // That lead may as well be older than earlier commands. The receipt shows that no later one has any, so
+        // the start can now be ranked with it.
+        let led = (order.start.filter(|_| order.later_lead_s > 0))
+            .map(|it| it.revision.saturating_add(order.later_lead_s));
+        let leap = match own.standing {
+            Standing::Retired => None,
+            _ if is_ahead => own.revision.checked_add(LEAP),
+            _ => led.filter(|it| *it > own.revision),
+        };
+        order.is_settled |= leap.is_none() || order.leap.take() == Some(own.revision);
+        order.leap = leap.filter(|it| !order.is_settled && *it <= last);
         self.signed.take_if(|_| order.leap.is_some()).is_none()
     }
 
@@ -182,6 +192,7 @@ impl Agent {
         let is_prompt = whole_seconds(age) <= self.margin_s();
         let outset = (is_prompt, if is_prompt { told } else { filed });
         let since = told.saturating_sub(self.order.outset.get_or_insert(outset).1);
+        self.order.later_lead_s = since * step_s;
         // A link may return in the middle of a question, and the start must not pass the commands since.
         let age = age + heard.time.time.since(heard.when_asked);
         let start = AuthoritiesTime {

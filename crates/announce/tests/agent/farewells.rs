@@ -240,3 +240,15 @@ async fn an_agent_whose_machine_slept_before_its_first_answer_still_ranks_at_its
     };
     assert_eq!(world.outcome().await, Ok(0));
 }
+
+/// Its file lacks the voiding, which may have come before its start or after.
+#[tokio::test(start_paused = true)]
+async fn after_a_slow_start_it_has_its_starts_rank_under_the_lead_once_a_receipt_allows_that() {
+    let mut world = World::new();
+    world.lead_s = revision::lead_of(1).as_secs() as u32;
+    let agent = world.agent(0);
+    tokio::time::sleep(2 * mock::PERIOD).await;
+    let led = i64::from(world.lead_s);
+    assert_eq!(world.first_try(agent).await, Ok(led));
+    assert_eq!(world.signed(), [0, led]);
+}
