@@ -3,7 +3,7 @@
 use std::{collections::HashMap, net::SocketAddr};
 
 use lanternway_format::{
-    Entry, Flags, Height, Standing,
+    Entry, Flags, Standing,
     admission::{Crowding, Prefix, Width, params::Rules},
 };
 
@@ -65,15 +65,14 @@ impl AddressClaim {
     }
 }
 
-/// The order in which entries get an address's places. Of equals, the lower id goes first.
+/// The order in which entries get an address's places. Of equals, the older goes first from version 8 on, and then
+/// the lower id.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Turn {
     /// The parent gave it no place on this host.
     is_outsider: bool,
     /// The parent did not have it in use there.
     was_idle: bool,
-    /// From version 8 on, the height from which its age counts.
-    since: Height,
 }
 
 impl Turn {
@@ -89,14 +88,12 @@ impl Turn {
             return Self {
                 is_outsider: was_idle,
                 was_idle,
-                since: Height::ZERO,
             };
         }
         let is_there = |it: &Entry| (it.profile.addresses()).any(|it| is_at(Some(it), address));
         Self {
             is_outsider: !before.is_some_and(|it| holds(it, address)),
             was_idle: !before.is_some_and(|it| it.is_usable() && is_there(it)),
-            since: entry.listed_since,
         }
     }
 }
@@ -141,7 +138,8 @@ pub(crate) fn limit(
     // IPv4 goes first, since an entry that loses `Valid` there needs no place for its second address.
     contested.sort_by_key(|&(index, is_second)| {
         let is_ipv6 = is_second || entries[index].profile.ipv4.is_none();
-        (is_ipv6, claims[index].turns[usize::from(is_second)])
+        let since = (version >= Version::V8).then_some(entries[index].listed_since);
+        (is_ipv6, claims[index].turns[usize::from(is_second)], since)
     });
     let (mut held, mut in_use) = (empty.clone(), empty.clone());
     for &(index, is_second) in &contested {
