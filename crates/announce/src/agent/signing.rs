@@ -109,9 +109,9 @@ impl Agent {
         passed.is_some()
     }
 
-    /// The revision that a list says must be passed, unless that would undo a farewell.
+    /// The revision that a list says must be passed, unless that may undo a farewell.
     fn shown_by(&self, list: &Document, own: &Descriptor) -> Option<u32> {
-        if self.stand_down_for(list).is_some() {
+        if !self.is_covered(list) || self.stand_down_for(list).is_some() {
             return None;
         }
         let (network, body) = (self.trust.network(), list.body());

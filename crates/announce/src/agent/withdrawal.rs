@@ -26,9 +26,7 @@ impl Agent {
         if own.standing != Standing::Retired && listing::is_retired(document, &own.identity) {
             return Some(Event::Retired);
         }
-        // A document from before its first receipt may be void, whatever its revisions.
-        let is_covered = self.first_coverage.is_none_or(|it| it.includes(document));
-        if own.standing != Standing::Active || !is_covered {
+        if own.standing != Standing::Active || !self.is_covered(document) {
             return None;
         }
         let (body, memory) = (document.body(), self.memory());
@@ -54,6 +52,11 @@ impl Agent {
             }
             None => (self.follows_start(last, document)).and(Some(Event::MaybeWithdrawn)),
         }
+    }
+
+    /// A document from before its first receipt may be void, whatever its revisions. So may that receipt.
+    pub(super) fn is_covered(&self, document: &Document) -> bool {
+        self.first_coverage.is_none_or(|it| it.includes(document))
     }
 
     /// A relay that has never had a receipt has had no farewell to forget.
@@ -139,8 +142,7 @@ impl Agent {
             self.remember(|it| it.stood_down = Some((why, doubt)));
             self.stay_down(newest, report).await?;
         }
-        let is_covered = self.first_coverage.is_none_or(|it| it.includes(document));
-        if let Some(start) = self.order.start.filter(|_| is_covered) {
+        if let Some(start) = self.order.start.filter(|_| self.is_covered(document)) {
             // Its owner's list may be from long before the start, and no farewell of that time counts.
             let started_in = self.trust.network().schedule().period_at(start.time);
             let sighting = Sighting {

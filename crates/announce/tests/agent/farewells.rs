@@ -252,3 +252,27 @@ async fn after_a_slow_start_it_has_its_starts_rank_under_the_lead_once_a_receipt
     assert_eq!(world.first_try(agent).await, Ok(led));
     assert_eq!(world.signed(), [0, led]);
 }
+
+/// So it is with every true list, for six periods after a receipt that names a void one.
+#[tokio::test(start_paused = true)]
+async fn it_passes_no_farewell_in_a_list_that_its_first_receipt_does_not_cover() {
+    let mut world = World::new();
+    world.script = |_, seconds| match seconds {
+        1..=30 => Answer::Conflict(30),
+        _ => GOOD,
+    };
+    let description = Description::from(testing::descriptor(0, system_time()));
+    let (agent, has_left) = (world.agent_for(description.clone()), Cell::new(false));
+    let list = showing(&world, 3, 30, false);
+    let operate = async {
+        tokio::time::sleep(40 * SECOND).await;
+        has_left.set(true);
+        description.edit(|it| it.bandwidth += 1);
+        tokio::time::sleep(2 * mock::PERIOD).await;
+    };
+    let newest = || has_left.get().then(|| list.clone());
+    tokio::select! {
+        () = agent.run(newest, |_| ControlFlow::Continue(())) => unreachable!(),
+        () = operate => assert_eq!(world.signed(), [0, 1]),
+    }
+}
