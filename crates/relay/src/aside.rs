@@ -2,12 +2,14 @@
 
 use std::panic::resume_unwind;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::key_watch::GRACE;
+/// A look that takes longer is taken to hang.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// All relays of a process share its few threads, and none that hangs keeps another waiting. Nobody joins them, so
 /// they hold up no stop.
@@ -23,7 +25,7 @@ pub(crate) async fn aside<T: Send + 'static>(
     look: impl FnOnce() -> T + Clone + Send + 'static,
     mut stalled: impl FnMut(),
 ) -> T {
-    let (mut tries, mut patience) = (JoinSet::new(), GRACE);
+    let (mut tries, mut patience) = (JoinSet::new(), PATIENCE);
     loop {
         tries.spawn_blocking_on(look.clone(), THREADS.handle());
         if let Ok(Some(seen)) = timeout(patience, tries.join_next()).await {

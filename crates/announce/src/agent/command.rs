@@ -1,11 +1,11 @@
 //! What outlasts an agent that must be made anew, though its operator hasn't asked for a start.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanternway_format::{Height, Period, PublicKey};
 
-use super::withdrawal::Doubt;
 use crate::Event;
 use crate::moment::Moment;
 
@@ -39,6 +39,14 @@ pub(super) struct Sighting {
     pub height: Height,
     /// The key's revision there.
     pub revision: Option<u32>,
+}
+
+/// A farewell whose revision tells no time. It is from before the start if a list of that time shows it.
+#[derive(Clone)]
+pub(super) struct Doubt {
+    pub revision: u32,
+    /// The periods of the lists that still may.
+    pub unseen: RangeInclusive<u64>,
 }
 
 impl Default for Command {

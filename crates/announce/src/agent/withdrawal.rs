@@ -1,23 +1,15 @@
 //! When the agent stops uploading, so as not to undo a later command of its operator.
 
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::ControlFlow;
 
 use lanternway_format::admission::Departures;
 use lanternway_format::{Document, Height, Period, STALE_PERIODS, Standing, revision};
 
 use super::Agent;
-use super::command::{Reason, Sighting};
+use super::command::{Doubt, Reason, Sighting};
 use crate::clock::whole_seconds;
 use crate::published::published_through;
 use crate::{Event, listing};
-
-/// A farewell whose revision tells no time. It is from before the start if a list of that time shows it.
-#[derive(Clone)]
-pub(super) struct Doubt {
-    revision: u32,
-    /// The periods of the lists that still may.
-    unseen: RangeInclusive<u64>,
-}
 
 impl Agent {
     /// Why this document ends its uploads, if it does.

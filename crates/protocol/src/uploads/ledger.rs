@@ -19,7 +19,7 @@ use lanternway_merge::{
 };
 
 use super::{
-    Holdings, Reposter, Target,
+    Holdings, Target,
     probes::{Probes, needs_probe},
     retirements::{MAX_ASKED_KEYS, Retirements},
     revisions::{self, Place, Revisions},
@@ -126,7 +126,7 @@ impl Ledger {
         cx: &Context,
         effects: &mut Effects,
         stored: &Stored,
-        (held, reposter): (&Holdings, &Reposter),
+        (held, is_late): (&Holdings, impl Fn(&Digest) -> bool),
         signatures: Signatures,
     ) -> Result<Self, StartError> {
         let mut budgets = Budgets::after(cx.network(), cx.newest_body());
@@ -137,7 +137,7 @@ impl Ledger {
         let mut unfinished = Unfinished::default();
         for (descriptor, height) in signatures.all() {
             match descriptor.profile().standing {
-                Standing::Retired if reposter.signed(&descriptor.digest()).is_some() => {}
+                Standing::Retired if is_late(&descriptor.digest()) => {}
                 Standing::Retired => unfinished.handle_accepted(cx, &descriptor),
                 _ => revisions.accept(revisions::key(&descriptor), height),
             }

@@ -108,10 +108,11 @@ impl Uploads {
         let reserve = Reserve::restore(cx, effects, stored, &mut held, &mut signatures)?;
         let mut reposter = Reposter::default();
         reposter.start_again(cx, &held, &reserve, &signatures);
+        let is_late = |it: &_| reposter.signed(it).is_some();
         Ok(Self {
             origin: Origin::default(),
             acceptor: Acceptor::default(),
-            ledger: Ledger::restore(cx, effects, stored, (&held, &reposter), signatures)?,
+            ledger: Ledger::restore(cx, effects, stored, (&held, is_late), signatures)?,
             held,
             reserve,
             refill: Refill::restore(stored)?,
