@@ -275,3 +275,28 @@ fn a_handover_whose_turn_has_gone_to_another_is_reported() {
         );
     }
 }
+
+#[test]
+fn a_revocation_that_begins_with_the_keys_it_revokes_is_dated_by_its_serial() {
+    let (identity, now) = (
+        testing::key("identity", 0),
+        Timestamp::from_secs(1_800_000_000),
+    );
+    let issue = |serial, below, from| {
+        KeyCertificate::issue(
+            &identity,
+            identity.public(),
+            serial,
+            below,
+            from..now + YEAR,
+        )
+    };
+    let serial = now.as_secs() as u32;
+    let revocation = issue(serial, serial, now - YEAR);
+    let (hidden, later) = (
+        issue(serial + 9, 0, now - YEAR / 2),
+        issue(serial + 9, 0, now),
+    );
+    let missed = [hidden, later].map(|it| misses(&revocation, &it, false, now));
+    assert_eq!(missed, [true, false]);
+}
