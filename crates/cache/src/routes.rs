@@ -8,9 +8,10 @@ use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Request, Response, StatusCode};
 use lanternway_announce::probe::Responder;
 use lanternway_format::{Member, Network, PublicKey, Trust};
-use lanternway_net::wire;
+use lanternway_net::{probe, wire};
 use lanternway_server::{Courier, Metrics, text_reply};
 
+use crate::cap::Mode;
 use crate::status::Status;
 
 pub(crate) struct Routes {
@@ -30,7 +31,14 @@ impl Routes {
                 let (member, own) = (|identity| self.member(identity), |_: &_| not_found());
                 self.courier.reply(question, peer.ip(), member, own).await
             }
-            _ => self.probes.reply(&request).unwrap_or_else(not_found),
+            path => match self.probes.reply(&request) {
+                Some(answer) => answer,
+                // An authority that hears nothing at all doubts its own network, and would keep it listed.
+                None if probe::parse_path(path).is_some() && self.is_resting() => {
+                    text_reply(StatusCode::GONE, "this cache is resting")
+                }
+                None => not_found(),
+            },
         }
     }
 
@@ -50,6 +58,10 @@ impl Routes {
             }
             _ => return None,
         })
+    }
+
+    fn is_resting(&self) -> bool {
+        (self.status.cap.as_ref()).is_some_and(|cap| cap.mode() != Mode::Serving)
     }
 
     /// The member of the newest list's committee that has this identity.

@@ -64,7 +64,7 @@ async fn a_capped_cache_leaves_the_list_before_it_refuses_and_remembers_why() {
 
     // A share is 2.2 MB.
     (capped.load_until("balance_bytes", |it| it < -3_000_000)).await;
-    let is_withheld = async || fetch(public, &probe).await.status() == StatusCode::NOT_FOUND;
+    let is_withheld = async || fetch(public, &probe).await.status() == StatusCode::GONE;
     eventually("no answer to probes", is_withheld).await;
     capped.cache.first_answer("/v1/update/1").await;
     capped.cache.says("ok: it rests outside the list").await;

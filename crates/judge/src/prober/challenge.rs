@@ -86,7 +86,7 @@ pub(super) fn start_connecting(to: SocketAddr) -> io::Result<TcpStream> {
 pub enum Reply {
     /// The signature is what the body begins with.
     Signed(Head, Signature),
-    /// Its agent doesn't answer for that key, as when a cache rests. That too shows that our own network works.
+    /// It is a cache that rests. That too shows that our own network works.
     Declined,
 }
 
@@ -96,7 +96,7 @@ pub async fn ask(mut stream: TcpStream, request: &str) -> Option<Reply> {
     let (mut stream, mut reply) = (stream.take(MAX_REPLY_BYTES), Vec::with_capacity(256));
     for _ in 0..MAX_READS {
         stream.read_buf(&mut reply).await.ok().filter(|n| *n > 0)?;
-        if reply.starts_with(b"HTTP/1.1 404 ") {
+        if reply.starts_with(b"HTTP/1.1 410 ") {
             return Some(Reply::Declined);
         }
         let (head, body) = parse(&reply)?;

@@ -85,8 +85,16 @@ async fn only_the_key_itself_at_that_address_passes() {
 #[tokio::test]
 async fn an_agent_that_declines_a_probe_has_refused_it() {
     let (prober, (listener, address)) = (prober(true), listen().await);
-    serve(&prober, listener, Vec::new());
-    let outcome = prober.probe(at(0, address), address).await;
+    let cache = async {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        let _request = stream.read(&mut [0; 1024]).await;
+        stream
+            .write_all(b"HTTP/1.1 410 Gone\r\n\r\n")
+            .await
+            .unwrap();
+        stream
+    };
+    let (outcome, _stream) = tokio::join!(prober.probe(at(0, address), address), cache);
     assert!(matches!(outcome, Outcome::Refused));
 }
 
