@@ -100,6 +100,11 @@ impl Lease {
         self.is_lost
     }
 
+    /// For a holder that finds by other means that another has used the folder.
+    pub fn forfeit(&mut self) {
+        self.is_lost = true;
+    }
+
     fn is_own(&mut self) -> io::Result<bool> {
         // Only opening a file makes NFS ask its server for what others have written.
         let is_current = |held: &File| {

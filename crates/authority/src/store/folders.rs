@@ -62,6 +62,12 @@ impl Leases {
         self.confirm().map(|()| written)
     }
 
+    /// Gives them up for good, since another host has written there.
+    pub fn forfeit(&self) {
+        let mut all = self.0.lock().expect("no holder panics");
+        all.iter_mut().for_each(Lease::forfeit);
+    }
+
     /// Why no write can succeed again, if another host may have used a folder.
     pub fn loss(&self) -> Option<FileError> {
         let mut all = self.0.lock().expect("no holder panics");
@@ -101,17 +107,23 @@ pub fn boot_id() -> String {
 
 /// Makes the folder's list of files durable, and its own name in its parent.
 pub fn sync(folder: &Path) -> Result<(), FileError> {
-    let sync = |path: &Path| {
-        let synced = File::open(path).and_then(|open| open.sync_all());
-        synced.map_err(|error| FileError::new(path, error))
-    };
-    sync(folder)?;
+    sync_list(folder)?;
+    sync_name(folder)
+}
+
+/// Only the latter.
+pub fn sync_name(folder: &Path) -> Result<(), FileError> {
     // A volume's parent may be closed or read-only. Then this user can't have made the name.
     let parent = folder.join("..");
     match rustix::fs::access(&parent, Access::WRITE_OK) {
         Err(Errno::ACCESS | Errno::ROFS) => Ok(()),
-        _ => sync(&parent),
+        _ => sync_list(&parent),
     }
+}
+
+fn sync_list(folder: &Path) -> Result<(), FileError> {
+    let synced = File::open(folder).and_then(|open| open.sync_all());
+    synced.map_err(|error| FileError::new(folder, error))
 }
 
 /// Makes this file's name durable.

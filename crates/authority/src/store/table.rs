@@ -94,6 +94,7 @@ pub struct Table {
     bytes: usize,
     commits: u64,
     was_set_aside: bool,
+    is_durable: bool,
     /// Those of the file that was opened, less its label and summary. None is written again.
     notes: Notes,
 }
@@ -139,6 +140,7 @@ impl Table {
             bytes: 0,
             commits: 0,
             was_set_aside: false,
+            is_durable: true,
             notes: Notes::new(),
         };
         match attempt(|| read(path)) {
@@ -151,6 +153,12 @@ impl Table {
             .map(|(key, value)| key.len() + value.len())
             .sum();
         Ok(table)
+    }
+
+    /// The same, for a table that nobody believes after a reboot. The kernel keeps its writes until then.
+    pub fn without_syncs(mut self) -> Self {
+        self.is_durable = false;
+        self
     }
 
     pub fn label(&self) -> Option<&Label> {
@@ -270,7 +278,9 @@ impl Table {
             fs::create_dir(&folder)?;
             let file = DraftFile::create(&new)?;
             self.fill(&file, all.clone(), id)?;
-            file.finish()?;
+            if self.is_durable {
+                file.finish()?;
+            }
             let database = File::open(&new)?;
             fs::rename(&new, &self.path)?;
             Ok::<_, redb::Error>(database)
@@ -280,10 +290,12 @@ impl Table {
         let written = write();
         let _ = fs::remove_dir_all(&folder);
         let database = written?;
-        folders::sync_parent(&self.path)?;
+        if self.is_durable {
+            folders::sync_parent(&self.path)?;
+        }
         Ok(Files {
             database,
-            tail: Tail::create(&self.tail_path, id)?,
+            tail: Tail::create(&self.tail_path, id, self.is_durable)?,
             bytes: all.map(|(key, value)| key.len() + value.len()).sum(),
         })
     }

@@ -33,6 +33,7 @@ pub type Change<'a, V> = (&'a str, Option<V>);
 pub struct Tail {
     pub file: File,
     id: Id,
+    is_durable: bool,
 }
 
 /// The tail of the database in this file.
@@ -42,11 +43,17 @@ pub fn path_of(database: &Path) -> PathBuf {
 
 impl Tail {
     /// Replaces a former database's tail, so this one's must be durable by now.
-    pub fn create(path: &Path, id: Id) -> io::Result<Self> {
+    pub fn create(path: &Path, id: Id, is_durable: bool) -> io::Result<Self> {
         let _ = fs::remove_file(path);
         let file = File::create_new(path)?;
-        folders::sync_parent(path)?;
-        Ok(Self { file, id })
+        if is_durable {
+            folders::sync_parent(path)?;
+        }
+        Ok(Self {
+            file,
+            id,
+            is_durable,
+        })
     }
 
     /// Makes these changes durable as one, with one sync. Returns the bytes that it added.
@@ -57,9 +64,12 @@ impl Tail {
         changes: impl Iterator<Item = Change<'a, &'a Bytes>>,
     ) -> io::Result<usize> {
         let bytes = self.write_frame(changes)?;
-        #[cfg(test)]
-        super::draft_file::SYNCS.with(|it| it.set(it.get() + 1));
-        self.file.sync_data().map(|()| bytes)
+        if self.is_durable {
+            #[cfg(test)]
+            super::draft_file::SYNCS.with(|it| it.set(it.get() + 1));
+            self.file.sync_data()?;
+        }
+        Ok(bytes)
     }
 
     /// Ends it with an empty frame, so that damage to the one before doesn't pass for a crash.
@@ -133,7 +143,7 @@ mod tests {
     fn two_frames() -> (Vec<u8>, usize) {
         let folder = tempfile::tempdir().unwrap();
         let (path, value) = (folder.path().join("tail"), Bytes::from("value"));
-        let mut tail = Tail::create(&path, ID).unwrap();
+        let mut tail = Tail::create(&path, ID, true).unwrap();
         let first = tail.append([("key", Some(&value))].into_iter()).unwrap();
         let both = [("key", None), ("empty", Some(&Bytes::new()))];
         tail.append(both.into_iter()).unwrap();

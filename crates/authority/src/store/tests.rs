@@ -246,6 +246,33 @@ fn a_start_writes_its_name_into_both_folders_before_it_reads_them() {
     assert!(names().iter().zip(&before).all(|(new, old)| new != old));
 }
 
+/// A folder in the place of the lease's file stands for a disk without room to make that.
+#[test]
+fn a_start_that_could_not_write_its_name_goes_on_only_if_nobody_has_written_since() {
+    for has_other_written in [false, true] {
+        let folders = Folders::new();
+        folders.run();
+        let (config, lease) = (&folders.config, folders.config.keys.join(".in-use"));
+        fs::remove_file(&lease).unwrap();
+        let claimed =
+            claim_all(config, &runtime_dir(config, &IDENTITY), NETWORK, IDENTITY).unwrap();
+        fs::remove_file(&lease).unwrap();
+        fs::create_dir(&lease).unwrap();
+        let now = Clock::system().now();
+        let (mut store, _) = Store::read(config, claimed, NETWORK, IDENTITY, now).unwrap();
+        assert!(store.write_label().is_err() && store.leases.loss().is_none());
+        if has_other_written {
+            let mut table = Table::open(&config.data_dir.join(DISK_FILE)).unwrap();
+            table
+                .apply(&[("signed", Some(&"more".into()))].into())
+                .unwrap();
+        }
+        fs::remove_dir(&lease).unwrap();
+        assert_eq!(store.write_label().is_err(), has_other_written);
+        assert_eq!(store.leases.loss().is_some(), has_other_written);
+    }
+}
+
 #[test]
 fn a_voiding_of_the_newest_list_is_refused_if_an_upload_was_stamped_too_long_after_it() {
     let (folders, length) = (Folders::new(), Duration::from_secs(60));

@@ -9,7 +9,7 @@ use lanternway_files::{config::FileError, pledges::FENCE};
 use lanternway_format::binary;
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{folders, table::Table};
+use super::table::Table;
 
 /// Of the store. Up to release 0.4 each record began with 1. Releases 0.5.0, 0.5.1 and 0.6 have 2, 3 and 4, and would take
 /// our lack of their acceptances and dates for proof that their seat has given none.
@@ -22,8 +22,7 @@ pub const VERSION_KEY: &str = "entered-by-release-0.5-or-later";
 /// Stops an older release before it has changed a record.
 pub fn raise_fence(keys: &Path) -> Result<(), FileError> {
     let path = keys.join(FENCE);
-    lanternway_files::create_dir(&path).map_err(|error| FileError::new(&path, error))?;
-    folders::sync(keys)
+    lanternway_files::create_dir(&path).map_err(|error| FileError::new(&path, error))
 }
 
 /// Refuses the data of a later release.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    fs,
     path::{Path, PathBuf},
 };
 
@@ -91,7 +92,10 @@ impl Journal {
     }
 
     pub(super) fn count_commits(&self) -> Result<(), FileError> {
-        checked::write(&self.count_file, &binary::seal(&self.table.commits()))
+        let draft = self.count_file.with_added_extension("new");
+        fs::write(&draft, checked::wrap(&binary::seal(&self.table.commits())))
+            .and_then(|()| fs::rename(&draft, &self.count_file))
+            .map_err(|error| FileError::new(&self.count_file, error))
     }
 }
 
