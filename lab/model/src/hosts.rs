@@ -3,6 +3,8 @@
 //! A host that is lost registers a number with a quorum of peers, and a host that restarts asks one fewer.
 //! Liars always answer, claim a memory, and show nothing. An attempt to catch up is one step. One
 //! may end after a single peer, which has then stored the number all the same.
+//!
+//! A lost host believes its journal as soon as its number is registered, though it has yet to catch up.
 
 use stateright::{Model, Property};
 
@@ -20,6 +22,8 @@ pub struct Hosts {
     pub movers: usize,
     /// How often, in all, a seat goes over to its other host or loses its disk.
     pub changes: u8,
+    /// Whether a host may stop between registering and catching up.
+    pub registers: bool,
     /// The rule that is switched off, if any.
     pub broken: Option<Broken>,
 }
@@ -35,6 +39,8 @@ pub enum Broken {
     ReplacedPeersCount,
     /// A host takes from an answer only the number of its own seat.
     NumbersNotPassedOn,
+    /// A number counts as registered though some of the peers that have it are lost.
+    LostPeersRegister,
 }
 
 /// A count, and a draw. Later hosts draw lower, so that a tie never helps them. Zero is no number.
@@ -46,7 +52,15 @@ enum Status {
     Ready,
     /// It believes its journal, and will go on from it once it has caught up.
     Restarted,
+    /// It is lost, and believes its journal all the same.
+    Registered,
     Lost,
+}
+
+impl Status {
+    fn is_lost(self) -> bool {
+        matches!(self, Self::Registered | Self::Lost)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,6 +92,8 @@ pub enum Step {
     Wipe(usize),
     /// A seat's host asks the liars, and the honest seats with these bits.
     CatchUp(usize, u8),
+    /// The same, but a lost host only has its number stored.
+    Register(usize, u8),
 }
 
 impl Model for Hosts {
@@ -111,7 +127,15 @@ impl Model for Hosts {
                     size => size == fewest || size + 1 == state.running.len(),
                 };
                 let sets = (0..1 << state.running.len()).filter(|set| set >> seat & 1 == 0);
-                steps.extend(sets.filter(is_tried).map(|set| Step::CatchUp(seat, set)));
+                for set in sets.filter(is_tried) {
+                    steps.push(Step::CatchUp(seat, set));
+                    if self.registers
+                        && state.running[seat].status == Status::Lost
+                        && set.count_ones() as usize == fewest
+                    {
+                        steps.push(Step::Register(seat, set));
+                    }
+                }
             }
         }
     }
@@ -130,7 +154,8 @@ impl Model for Hosts {
                 };
                 next.start(seat);
             }
-            Step::CatchUp(seat, set) => self.catch_up(&mut next, seat, set)?,
+            Step::CatchUp(seat, set) => self.catch_up(&mut next, seat, set, false)?,
+            Step::Register(seat, set) => self.catch_up(&mut next, seat, set, true)?,
         }
         next.running[self.movers..].sort();
         Some(next)
@@ -150,15 +175,21 @@ impl Model for Hosts {
 
 impl Hosts {
     fn peers_needed(&self, host: &Host) -> usize {
-        let is_lost = host.status == Status::Lost;
+        let is_lost = host.status.is_lost();
         let one_more = is_lost && self.broken != Some(Broken::AsFewPeersAfterALoss);
         self.committee.quorum - 1 + usize::from(one_more)
     }
 
-    fn catch_up(&self, state: &mut State, seat: usize, set: u8) -> Option<()> {
+    fn catch_up(
+        &self,
+        state: &mut State,
+        seat: usize,
+        set: u8,
+        only_registers: bool,
+    ) -> Option<()> {
         let peers = Vec::from_iter((0..state.running.len()).filter(|peer| set >> peer & 1 == 1));
         let mut host = state.running[seat];
-        let (own, is_lost) = (host.numbers[seat], host.status == Status::Lost);
+        let (own, is_lost) = (host.numbers[seat], host.status.is_lost());
         for &peer in &peers {
             let numbers = &mut state.running[peer].numbers;
             if is_lost {
@@ -170,19 +201,25 @@ impl Hosts {
                 }
             }
         }
+        let lost_count = self.broken == Some(Broken::LostPeersCount)
+            || only_registers && self.broken == Some(Broken::LostPeersRegister);
         let counts = |peer: &&usize| {
             let (peer, its) = (**peer, state.running[**peer]);
             let is_replaced = peer < self.movers && its.numbers[peer] < host.numbers[peer];
-            (its.status != Status::Lost || self.broken == Some(Broken::LostPeersCount))
+            (!its.status.is_lost() || lost_count)
                 && (!is_replaced || self.broken == Some(Broken::ReplacedPeersCount))
         };
         let counting = peers.iter().filter(counts).count() + self.committee.liars;
         if host.numbers[seat] > own {
             host.status = Status::Lost;
             host.numbers[seat] = above(host.numbers[seat], state.changes);
+        } else if only_registers {
+            (counting >= self.peers_needed(&host)).then_some(())?;
+            (host.status, host.is_outrun) = (Status::Registered, false);
         } else if counting >= self.peers_needed(&host) || peers.len() + 1 == state.running.len() {
             state.has_returned |= is_lost && host.is_outrun;
-            (host.status, host.is_outrun) = (Status::Ready, host.is_outrun && !is_lost);
+            host.is_outrun &= host.status != Status::Lost;
+            host.status = Status::Ready;
             let other = &mut state.stopped[seat];
             other.is_outrun = other.status != Status::Lost;
         } else if peers.len() == 1 {
@@ -201,6 +238,7 @@ impl State {
         let host = &mut self.running[seat];
         match host.status {
             Status::Lost => host.numbers[seat] = above(host.numbers[seat], self.changes),
+            Status::Registered => {}
             Status::Ready | Status::Restarted => host.status = Status::Restarted,
         }
     }

@@ -67,6 +67,7 @@ pub fn quick() -> Vec<Case> {
         rivals(Committee::NINE, 1, true, None),
         moves(1, 4, None),
         moves(2, 3, None),
+        registered(1, 4, None),
         thefts(1, Thieves::OffPath),
         thefts(3, Thieves::OffPath),
         thefts(1, Thieves::OnPathWhileOwnerWaits),
@@ -88,6 +89,7 @@ pub fn large() -> Vec<Case> {
         rivals(Committee::NINE, 3, false, None),
         moves(2, 4, None),
         moves(3, 3, None),
+        registered(2, 5, None),
         voided(Committee::FOUR, 2, None),
         rejoined(8, true, 3),
         rejoined(6, false, 2),
@@ -184,12 +186,15 @@ pub fn broken() -> Vec<Case> {
 
 /// The broken rules whose harm shows only at a large size.
 pub fn broken_large() -> Vec<Case> {
-    vec![round(
-        Committee::FOUR,
-        4,
-        Restarts::Never,
-        Some(agreement::Broken::CommitIsSignature),
-    )]
+    vec![
+        round(
+            Committee::FOUR,
+            4,
+            Restarts::Never,
+            Some(agreement::Broken::CommitIsSignature),
+        ),
+        registered(2, 5, Some(hosts::Broken::LostPeersRegister)),
+    ]
 }
 
 fn round(
@@ -255,6 +260,17 @@ fn moves(movers: usize, changes: u8, broken: Option<hosts::Broken>) -> Case {
         committee: Committee::NINE,
         movers,
         changes,
+        registers: false,
+        broken,
+    })
+}
+
+fn registered(movers: usize, changes: u8, broken: Option<hosts::Broken>) -> Case {
+    Case::Hosts(Hosts {
+        committee: Committee::NINE,
+        movers,
+        changes,
+        registers: true,
         broken,
     })
 }
@@ -312,10 +328,13 @@ impl fmt::Display for Case {
                 committee,
                 movers,
                 changes,
+                registers,
                 broken,
             }) => (
                 committee,
-                format!("seats with two hosts {movers}, changes of host {changes}"),
+                format!(
+                    "seats with two hosts {movers}, changes of host {changes}, registering {registers}"
+                ),
                 broken.map(|rule| format!(", {rule:?}")),
             ),
             Self::Rejoining(Rejoining {

@@ -84,6 +84,17 @@ pub enum Prepare {
         /// Whether that document lacked the revocation.
         was_behind: bool,
     },
+    /// Only a vouch, for a leader's trial. A prepare may follow.
+    OnlyVouch {
+        /// The same.
+        was_behind: bool,
+    },
+}
+
+impl Prepare {
+    fn is_one(self) -> bool {
+        !matches!(self, Self::OnlyVouch { .. })
+    }
 }
 
 /// One step of the system. Authorities are named by their place in the sorted state.
@@ -136,9 +147,24 @@ impl Model for Vouching {
                         view,
                         Prepare::WithVouch { was_behind },
                     ));
+                    steps.push(Step::Prepare(
+                        index,
+                        view,
+                        Prepare::OnlyVouch { was_behind },
+                    ));
                 }
                 if self.is_vouched_for(state, node, view) || self.may_repeat(state, view) {
                     steps.push(Step::Prepare(index, view, Prepare::OnOthersWord));
+                }
+            }
+            // It could have prepared with its vouch, so this needs no condition.
+            for (view, sent) in node.sent.iter().enumerate() {
+                if let Some(Prepare::OnlyVouch { was_behind }) = *sent {
+                    steps.push(Step::Prepare(
+                        index,
+                        view,
+                        Prepare::WithVouch { was_behind },
+                    ));
                 }
             }
             steps.extend(node.is_behind.then_some(Step::Learn(index)));
@@ -182,7 +208,11 @@ impl Model for Vouching {
                     || !model.is_prepared_before(state, model.views)
             }),
             Property::<Self>::sometimes("an honest quorum that lacks votes", |model, state| {
-                let last = state.nodes.iter().filter_map(|it| it.sent[model.views - 1]);
+                let last = state
+                    .nodes
+                    .iter()
+                    .filter_map(|it| it.sent[model.views - 1])
+                    .filter(|it| it.is_one());
                 last.clone().count() >= model.committee.quorum
                     && last.filter(|it| *it != Prepare::OnOthersWord).count()
                         <= model.committee.honest_in_quorum()
@@ -195,7 +225,7 @@ impl Vouching {
     /// The liars have vouched for everything, with every newest document.
     fn is_vouched_for(&self, state: &State, node: &Node, view: usize) -> bool {
         let counts = |peer: &&Node| match peer.sent[view] {
-            Some(Prepare::WithVouch { was_behind }) => {
+            Some(Prepare::WithVouch { was_behind } | Prepare::OnlyVouch { was_behind }) => {
                 was_behind == node.is_behind || self.breaks(Broken::AnyNewestDocument)
             }
             _ => false,
@@ -211,8 +241,11 @@ impl Vouching {
 
     /// Only what a quorum has prepared in one view can be committed on, and so signed.
     fn is_prepared_before(&self, state: &State, view: usize) -> bool {
-        (0..view)
-            .any(|view| (self.committee).has_quorum(&state.nodes, |it| it.sent[view].is_some()))
+        (0..view).any(|view| {
+            (self.committee).has_quorum(&state.nodes, |it| {
+                it.sent[view].is_some_and(Prepare::is_one)
+            })
+        })
     }
 
     fn breaks(&self, rule: Broken) -> bool {
