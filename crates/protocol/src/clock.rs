@@ -8,8 +8,8 @@
 //!    and a grace after its start. When it voted, an honest clock was within a grace of the cut (rule
 //!    1), and every other was within a skew of that. So it can't have voted in any later round.
 //! 3. A jump of the system clock is believed only when peers whose clocks didn't jump confirm it,
-//!    when a quorum has signed a document at the new time, or when it is a short step forward just
-//!    after a restart.
+//!    be it from [before their reboots](crate::reached), when a quorum has signed a document at the new
+//!    time, or when it is a short step forward just after a restart.
 //! 4. Agents are [told](Clocks::told) the time that most clocks show, and only while that is clear.
 //!
 //! Clocks are compared as *offsets*: a time of day less our monotonic clock, in milliseconds. An
@@ -27,12 +27,16 @@ use crate::{
     context::Context,
     effects::Effects,
     nonces::{Nonces, for_peer},
+    reached::Reached,
     records::{self, BEGAN, CLOCK, StartError},
     steady_clock::{SteadyClock, offset},
 };
 
 /// Pings that may still be answered.
 const OPEN_PINGS: usize = 32;
+
+/// A peer is silent once its last answer is so many pings old.
+const SILENT_PINGS: u32 = 2;
 
 /// Smaller moves of a clock are taken for drift and rounding.
 const LEAST_JUMPS_IN_A_SKEW: i128 = 8;
@@ -51,6 +55,7 @@ pub(crate) struct Clocks {
     pings: VecDeque<(u64, Duration)>,
     last_ping: Option<Duration>,
     peers: BTreeMap<PublicKey, PeerClock>,
+    reached: Reached,
     /// Whether three peers have agreed with our time since it was last set.
     is_shared: bool,
     /// The offset that it went by when they first did.
@@ -119,6 +124,7 @@ impl Clocks {
             pings: VecDeque::new(),
             last_ping: None,
             peers: BTreeMap::new(),
+            reached: Reached::restore(stored)?,
             is_shared: false,
             first_shared: None,
             wrong: false,
@@ -132,12 +138,13 @@ impl Clocks {
         let is_confirmed = self.steady.jump().abs() > skew / LEAST_JUMPS_IN_A_SKEW
             && (self.is_left_behind(cx, now, machine)
                 || self.corrects_restart(cx, machine)
-                || self.is_confirmed(cx, now));
+                || self.is_confirmed(cx, now, machine));
         if is_confirmed {
             now = self.steady.confirm(machine.monotonic);
             effects.store(CLOCK, &self.steady.record());
             self.restarted_on = self.restarted_on.map(|first| first.min(offset(now)));
             self.is_shared = false;
+            self.reached.forget_peers();
         }
         let jump = Some(self.steady.jump()).filter(|jump| jump.abs() > skew);
         if jump.is_none() {
@@ -205,21 +212,23 @@ impl Clocks {
     /// server. One that started after us may have started under that server, so it counts only against
     /// a time that no honest peer is known to have shared. Nor does one count that agrees with the old
     /// time too: otherwise clocks that creep ahead together would confirm each other, a skew at a time.
-    fn is_confirmed(&self, cx: &Context, now: Now) -> bool {
+    fn is_confirmed(&self, cx: &Context, now: Now, machine: Now) -> bool {
         let (skew, members) = (millis(cx.network().schedule().skew()), cx.peers());
         let (old, new) = (offset(now), offset(now) + self.steady.jump());
-        let clocks = members.iter().filter_map(|peer| self.peers.get(peer));
+        let clocks = members
+            .iter()
+            .filter_map(|peer| Some((peer, self.peers.get(peer)?)));
         // Two liars and a peer that booted on a wrong clock can lead us astray. When the clocks are
         // put right, every peer seems to jump, and we would stay wrong for good. So for a return to a
         // time that we went by before, any three peers will do.
         let is_return = self.steady.has_returned(skew);
-        let witnesses = clocks.filter(|clock| {
+        let witnesses = clocks.filter(|(peer, clock)| {
             let is_credible = match clock.past {
                 Past::Steady => true,
                 Past::Unknown => !self.is_shared,
                 Past::Jumped => false,
             };
-            (is_return || is_credible)
+            (is_return || is_credible || self.reached.supports(cx, peer, machine.wall))
                 && clock.offset.is_near(new, skew)
                 && !clock.offset.is_near(old, skew)
         });
@@ -247,8 +256,33 @@ impl Clocks {
             effects.wake_at(cx.after(interval));
             self.ping(cx, effects, nonces, &cx.clock_peers());
             self.report(cx, effects);
+            self.note_time(cx, effects);
         }
         due
+    }
+
+    /// A peer that has fallen silent may be paused.
+    fn note_time(&mut self, cx: &Context, effects: &mut Effects) {
+        let is_silent =
+            |it: &PeerClock| it.asked + SILENT_PINGS * cx.timing.ping <= cx.now.monotonic;
+        if (cx.peers().iter()).any(|it| self.peers.get(it).is_some_and(is_silent))
+            && let Some(agreed) = self.agreed(cx)
+        {
+            self.reached.note(cx, effects, agreed);
+        }
+    }
+
+    /// The time that we have noted, if this peer's clock has yet to get there.
+    pub fn reached_before(&self, cx: &Context, peer: &PublicKey) -> Option<Timestamp> {
+        let theirs = timestamp(self.peers.get(peer)?.offset.most + millis(cx.now.monotonic));
+        (self.reached.own(cx)).filter(|it| *it > theirs + cx.network().schedule().skew())
+    }
+
+    /// Takes what a peer has sent with its answer to a ping.
+    pub fn handle_reached(&mut self, cx: &Context, peer: PublicKey, nonce: u64, time: Timestamp) {
+        if self.asked(&peer, nonce).is_some() {
+            self.reached.handle(cx, peer, time);
+        }
     }
 
     pub fn ping(

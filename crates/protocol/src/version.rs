@@ -15,16 +15,19 @@ pub enum PeerVersion {
     /// The oldest that this release links to.
     #[default]
     V7 = 7,
+    /// Adds `Reached`, `Trial`, `Vouches`, `VoteDifference` and `Impatient`.
+    V8 = 8,
 }
 
 impl PeerVersion {
     /// Those that this release can speak, in order of preference.
-    pub const ALL: [Self; 1] = [Self::V7];
+    pub const ALL: [Self; 2] = [Self::V8, Self::V7];
 
     /// Whether a peer of this version can read this kind of message.
     pub fn reads(self, kind: MessageKind) -> bool {
         match self {
             Self::V7 => kind <= MessageKind::Reserve,
+            Self::V8 => kind <= MessageKind::Impatient,
         }
     }
 

@@ -185,9 +185,7 @@ fn a_document_whose_one_holder_has_its_connections_reset_is_on_time() {
     play(&with_holder_reset(lone_holder(&[4, 6])));
 }
 
-/// A known issue: the liars' votes take nearly all the time that is left, and must then be sent again.
 #[test]
-#[should_panic(expected = "don't serve period 3")]
 #[ignore = "long"]
 fn a_change_of_megabytes_whose_one_holder_has_its_connections_reset_is_on_time() {
     let uploads = all_upload(0).replace("is_split", "ports = 160\nis_split");

@@ -125,9 +125,8 @@ fn a_round_that_thin_links_slow_down_keeps_its_good_leader() {
     run(Family::ThinLinks, [9385, 9421, 9485, 9579, 9611]);
 }
 
-/// A known issue: the first three leaders have thin links too, and no proposal crosses those within its view.
+/// The first three leaders have thin links too, and no proposal crosses those within a view's time.
 #[test]
-#[should_panic(expected = "don't serve period 4")]
 #[ignore = "long"]
 fn a_first_burst_at_a_cut_delays_no_period_though_the_leaders_have_thin_links() {
     run(Family::ThinLinks, [9560]);

@@ -74,6 +74,7 @@ impl Authority {
         self.seating.spread(cx, effects, Some(peer));
         let lacks_vote = !self.round.is_vote_held_by(cx, &peer);
         self.round.repeat(cx, effects, &[peer], lacks_vote);
+        self.round.send_view(cx, effects, &[peer]);
         self.peers.entry(peer).or_default().is_owed_roll = true;
         self.fetcher.retry(peer);
         if let Some(catch_up) = self.phase.catch_up().filter(|_| cx.seat().is_some()) {

@@ -38,6 +38,9 @@ impl Authority {
         };
         self.peers.entry(from).or_default().owed_pong = (!is_ready).then_some(nonce);
         self.effects.send(from, pong);
+        if let Some(time) = self.clocks.reached_before(&self.cx, &from) {
+            self.effects.send(from, Message::Reached { nonce, time });
+        }
     }
 
     /// Once it is ready. Peers that need its word to commit or stamp would otherwise wait for their next ping.

@@ -34,7 +34,61 @@ pub struct Brief {
     pub places: Bytes,
 }
 
+/// A vote whose uploads are given as places in another vote, as far as that has them.
+///
+/// Most of a long vote names what every vote does, so this is how one authority passes on another's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Difference {
+    /// The subject of the other vote.
+    pub base: Digest,
+    /// Its content has the remaining uploads.
+    pub brief: Brief,
+}
+
+impl Difference {
+    /// `None` unless it saves half of the bytes.
+    pub fn of(vote: &SignedVote, base: &SignedVote) -> Option<Self> {
+        let (brief, named, _) = Brief::of(vote, &uploads_of(base)?)?;
+        let is_short = 2 * (brief.vote.content.len() + brief.places.len()) < vote.content.len();
+        let base = base.signed.claim.subject;
+        (named > FEW_UPLOADS && is_short).then_some(Self { base, brief })
+    }
+
+    /// The whole vote. It is the one that was signed only if its subject shows that.
+    pub fn apply(&self, base: &SignedVote) -> Option<SignedVote> {
+        self.brief.expand(&uploads_of(base)?)
+    }
+}
+
+fn uploads_of(vote: &SignedVote) -> Option<Vec<Digest>> {
+    Some(binary::open::<VoteParts>(&vote.content).ok()?.uploads)
+}
+
 impl Brief {
+    /// Also returns how many uploads it names by their places in this list, and how many that lacks.
+    fn of(vote: &SignedVote, list: &[Digest]) -> Option<(Self, usize, usize)> {
+        let mut parts: VoteParts = binary::open(&vote.content).ok()?;
+        let mut left = BTreeSet::from_iter(parts.uploads.drain(..));
+        let (count, mut places) = (left.len(), vec![0; list.len().div_ceil(8)]);
+        for (place, upload) in list.iter().enumerate() {
+            places[place / 8] |= u8::from(left.remove(upload)) << (place % 8);
+        }
+        parts.uploads.extend(&left);
+        let (vote, places) = (with_parts(vote, &parts), places.into());
+        Some((Self { vote, places }, count - left.len(), left.len()))
+    }
+
+    fn expand(&self, list: &[Digest]) -> Option<SignedVote> {
+        (self.places.len() <= list.len().div_ceil(8)).then_some(())?;
+        let mut parts: VoteParts = binary::open(&self.vote.content).ok()?;
+        for place in self.named() {
+            parts.uploads.push(*list.get(place)?);
+        }
+        parts.uploads.sort_unstable();
+        parts.uploads.dedup();
+        Some(with_parts(&self.vote, &parts))
+    }
+
     fn named(&self) -> impl DoubleEndedIterator<Item = usize> {
         (0..8 * self.places.len()).filter(|place| self.places[place / 8] >> (place % 8) & 1 == 1)
     }
@@ -66,17 +120,8 @@ impl Roll {
 
     /// The brief of our own vote, if it is worth sending.
     pub(crate) fn abridge(&self, vote: &SignedVote) -> Option<Brief> {
-        let mut parts: VoteParts = binary::open(&vote.content).ok()?;
-        let mut left = BTreeSet::from_iter(parts.uploads.drain(..));
-        let is_long = left.len() > FEW_UPLOADS;
-        let mut places = vec![0; self.uploads.len().div_ceil(8)];
-        for (place, upload) in self.uploads.iter().enumerate() {
-            places[place / 8] |= u8::from(left.remove(upload)) << (place % 8);
-        }
-        (is_long && left.is_empty()).then(|| Brief {
-            vote: with_parts(vote, &parts),
-            places: places.into(),
-        })
+        let (brief, named, left) = Brief::of(vote, &self.uploads)?;
+        (named > FEW_UPLOADS && left == 0).then_some(brief)
     }
 
     /// Whether we have been told of every place that a brief names.
@@ -91,11 +136,7 @@ impl Roll {
     /// The whole vote, if the roll covers it. It is the one that was signed only if our copy of the roll
     /// is right, which its subject shows.
     pub fn expand(&self, brief: &Brief) -> Option<SignedVote> {
-        let vote = self.covers(brief).then_some(&brief.vote)?;
-        let mut uploads = Vec::from_iter(brief.named().map(|place| self.uploads[place]));
-        uploads.sort_unstable();
-        let parts = binary::open(&vote.content).ok()?;
-        Some(with_parts(vote, &VoteParts { uploads, ..parts }))
+        self.covers(brief).then(|| brief.expand(&self.uploads))?
     }
 }
 

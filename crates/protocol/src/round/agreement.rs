@@ -155,7 +155,7 @@ impl Round {
             // can put nothing in the list that the votes don't.
             let votes = proposal.votes.clone();
             match self.merge(cx, effects, &votes) {
-                None if self.is_vouched_for(cx, digest) => {}
+                None if self.is_vouched_for(cx, digest) => self.unmerged = self.proposal.clone(),
                 // Something is still being fetched, or we can't run the merge version that is due.
                 // Then we count as down. Asking for the next view at once would be worse: three
                 // such requests would pull along the six who could finish.
@@ -183,8 +183,8 @@ impl Round {
             }
             self.progress.prepare = Some(prepare);
             self.say(cx, effects, Message::Claim(prepare));
-            if has_merged {
-                self.vouch(cx, effects, digest);
+            if has_merged && let Some(vouch) = self.vouch(cx, digest) {
+                effects.broadcast(&cx.committee, Message::Claim(vouch));
             }
         }
     }

@@ -45,6 +45,9 @@ impl Round {
         };
         (self.claims.latest).retain(|_, signed| !is_revoked(&signed.endorsement, Revoked::ByNow));
         (self.vouches).retain(|_, signed| !is_revoked(&signed.endorsement, Revoked::ByNow));
+        (self.gathered).retain(|signed| !is_revoked(&signed.endorsement, Revoked::ByNow));
+        // Our vouches named the document before.
+        self.trials.clear();
         self.requests.retain(|_, change| {
             !is_revoked(&change.request.signed.endorsement, Revoked::ByNow)
                 && !change.prepared.as_ref().is_some_and(is_void)

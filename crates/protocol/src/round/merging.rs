@@ -3,8 +3,8 @@
 //! A liar can give its vote, and any amount that the vote names, to only some authorities. No view is
 //! long enough for the others to fetch that. So each tells the leader which votes it is [`Ready`] to
 //! merge, and the leader proposes only a set that six hold. Four of those are honest and prepare at
-//! once, and the others [take their word](super::vouches). But one or two of the last six may be far behind with
-//! the uploads. So late in its view a leader settles for five holders, or for four.
+//! once, and the others [take their word](super::vouches). Late in its view a leader
+//! [settles for fewer](super::trials).
 //!
 //! A merge is the costliest step of a round, so it is done as soon as the votes are in, and not again
 //! for a later view.
@@ -14,7 +14,7 @@ use std::time::Duration;
 use lanternway_format::{Digest, PublicKey, Seat};
 use lanternway_merge::plan_after;
 
-use super::{Round, tally::Set, vouches::vouches_needed};
+use super::{Round, tally::Set, trials::Choice};
 use crate::{
     Claim, EvidenceError, Message, Signed, Step, View, Work, bodies,
     context::Context,
@@ -118,32 +118,27 @@ impl Round {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-    ) -> Option<(Digest, Vec<Signed>)> {
-        let quorum = cx.committee.quorum();
-        // Waiting any longer for six holders would lose the view for certain. Fewer lose it only if they lie.
-        let last_call = (self.view_ends).map(|end| end.saturating_sub(cx.timing.view / 2));
-        let fewest = match last_call.is_some_and(|at| effects.wait_until(at)) {
-            true => vouches_needed(cx),
-            false => quorum,
-        };
-        let mut holders = (fewest..=quorum).rev();
-        holders.find_map(|needed| self.choose_among(cx, effects, needed))
+    ) -> Option<Choice> {
+        (self.choose_among(cx, effects, cx.committee.quorum(), &[]))
+            .or_else(|| self.settle_for_fewer(cx, effects))
     }
 
-    /// The same, from the votes that so many hold.
-    fn choose_among(
+    /// The same, from the votes that so many hold besides these seats.
+    pub(super) fn choose_among(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
         needed: usize,
-    ) -> Option<(Digest, Vec<Signed>)> {
+        besides: &[Seat],
+    ) -> Option<Choice> {
         let (own, view, quorum) = (
             self.mergeable(cx)?,
             self.progress.view,
             cx.committee.quorum(),
         );
-        let ready = self.ready.values().filter(|ready| ready.view == view);
-        let mut holders: Vec<_> = ready.map(|ready| ready.votes.as_slice()).collect();
+        let ready =
+            (self.ready.iter()).filter(|(seat, it)| it.view == view && !besides.contains(seat));
+        let mut holders: Vec<_> = ready.map(|(_, it)| it.votes.as_slice()).collect();
         // Our followers have most likely made the same merge as we have.
         let earlier = self.bodies.iter().filter_map(|(digest, (_, set))| {
             let merged = Vec::from_iter(set.as_ref()?.claims());
@@ -170,9 +165,9 @@ impl Round {
         }
         let votes = most_shared(own, &holders, needed, quorum)?;
         // The first leader gives its peers a grace to say that they hold more.
-        let since = *self.votes_shared_since.get_or_insert(cx.now.monotonic);
-        if view == View::FIRST && needed == quorum && !effects.wait_until(since + cx.timing.grace) {
-            return None;
+        if view == View::FIRST && needed == quorum {
+            let since = *self.votes_shared_since.get_or_insert(cx.now.monotonic);
+            effects.wait_until(since + cx.timing.grace).then_some(())?;
         }
         Some((self.merge_own_choice(cx, effects, &votes)?, votes))
     }
@@ -251,12 +246,10 @@ impl Round {
     }
 
     /// A restart brings back only our newest document. So when a newer one comes in the round, the bodies
-    /// that may be decided are coded again.
-    pub(super) fn journal_prepared_bodies(&mut self, cx: &Context, effects: &mut Effects) {
+    /// are coded again. We may have vouched for any of them.
+    pub(super) fn journal_bodies_again(&mut self, cx: &Context, effects: &mut Effects) {
         for digest in self.bodies.keys().copied().collect::<Vec<_>>() {
-            let mut said = self.progress.prepare.iter().chain(&self.progress.commit);
-            let is_needed = self.is_agreed(digest) || said.any(|it| it.claim.subject == digest);
-            if is_needed && self.journaled_bodies.contains_key(&BODY.of(digest)) {
+            if self.journaled_bodies.contains_key(&BODY.of(digest)) {
                 self.journal_body(cx, effects, digest);
             }
         }

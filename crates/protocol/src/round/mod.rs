@@ -18,8 +18,10 @@ mod inherited;
 mod kept_evidence;
 mod merging;
 mod parents;
+mod patience;
 mod signing;
 mod tally;
+mod trials;
 mod views;
 mod votes;
 mod vouches;
@@ -43,7 +45,7 @@ use crate::{
     context::Context,
     effects::Effects,
     fetch::Fetcher,
-    message::{Dated, NewView, Proposal, Ready, SignedVote, ViewChange},
+    message::{Dated, Difference, NewView, Proposal, Ready, SignedVote, ViewChange},
     offence::{Offence, require},
     phase,
     records::{self, BODY, ROUND, Record, StartError, VOTE},
@@ -67,6 +69,8 @@ pub(crate) struct Round {
     proposal: Option<Proposal>,
     /// Each seat's request for the latest view that it wants.
     requests: BTreeMap<Seat, Checked<ViewChange>>,
+    /// The latest view in which each seat has said that its time is up.
+    impatient: BTreeMap<Seat, View>,
     /// Bodies that we merged or fetched, with the votes behind those we merged.
     bodies: BTreeMap<Digest, (UnverifiedDocument, Option<tally::Set>)>,
     /// Each with the period of our newest document when it was written, which it is coded against.
@@ -88,6 +92,12 @@ pub(crate) struct Round {
     /// The peers whose answer for the decided or locked document was too long to read.
     answered_at_length: BTreeSet<PublicKey>,
     vouches: BTreeMap<Seat, Checked<Signed>>,
+    /// The vouches that a leader has sent with its proposal. A liar can't displace these by signing others.
+    gathered: Vec<Checked<Signed>>,
+    trials: Vec<trials::Trial>,
+    asked: trials::Asked,
+    /// The last proposal that we prepared on others' word. It outlasts its view, since a later one may repeat it.
+    unmerged: Option<Proposal>,
     votes_shared_since: Option<Duration>,
     votes_held_since: Option<Duration>,
     view_since: Option<Duration>,
@@ -139,6 +149,7 @@ impl Round {
             votes: Votes::default(),
             proposal: None,
             requests: BTreeMap::new(),
+            impatient: BTreeMap::new(),
             bodies: BTreeMap::new(),
             journaled_bodies: BTreeMap::new(),
             has_merged: false,
@@ -151,6 +162,10 @@ impl Round {
             heard: BTreeMap::new(),
             answered_at_length: BTreeSet::new(),
             vouches: BTreeMap::new(),
+            gathered: Vec::new(),
+            trials: Vec::new(),
+            asked: trials::Asked::default(),
+            unmerged: None,
             evidence: KeptEvidence::default(),
             votes_shared_since: None,
             votes_held_since: None,
@@ -280,6 +295,9 @@ impl Round {
             // Once the document is out, only claims and votes are of use: they may expose a liar.
             _ if self.is_published(cx) => {}
             Message::Propose(proposal) => self.handle_proposal(cx, effects, from, proposal)?,
+            Message::Trial(trial) => self.handle_trial(cx, from, &trial),
+            Message::Impatient(claim) => self.handle_impatient(cx, from, &claim),
+            Message::Vouches(vouches) => self.handle_vouches(cx, from, vouches)?,
             Message::Ready(ready) => self.handle_ready(cx, from, ready),
             Message::ViewChange(change) => self.handle_view_change(cx, effects, from, change)?,
             Message::NewView(new_view) if self.awaits_new_view(new_view.view()) => {
@@ -308,7 +326,7 @@ impl Round {
         uploads: &Uploads,
         fetcher: &mut Fetcher,
     ) {
-        self.journal_prepared_bodies(cx, effects);
+        self.journal_bodies_again(cx, effects);
         if !self.want_votes_of_long_change(cx, effects, fetcher) && self.is_decided() {
             return;
         }
@@ -339,6 +357,7 @@ impl Round {
                 self.merge_ahead(cx, effects);
                 self.propose(cx, effects);
                 self.prepare(cx, effects);
+                self.answer_trial(cx, effects);
             }
             self.commit(cx, effects);
             self.merge_late(cx, effects);
@@ -366,6 +385,7 @@ impl Round {
         // Messages may be lost. Repeating them lets a round finish once a partition heals.
         if effects.every(&mut self.resend, cx.timing.resend) {
             self.repeat(cx, effects, &self.peers_and_leaver(cx), false);
+            self.pass_on_view(cx, effects);
         }
         self.assemble(cx, effects, fetcher)
     }
@@ -392,14 +412,15 @@ impl Round {
                 } else {
                     Message::Claim(vote.signed)
                 }),
-                progress.new_view.clone().map(Message::NewView),
                 progress
                     .proposal
                     .clone()
                     .filter(|proposal| proposal.signed.claim.view() == progress.view)
                     .map(Message::Propose),
+                self.gathered_to_repeat(cx),
                 progress.prepare.map(Message::Claim),
                 progress.commit.map(Message::Claim),
+                self.impatience_to_repeat(cx),
                 progress
                     .request
                     .clone()
@@ -505,6 +526,17 @@ impl Round {
 
     pub fn vote(&self, digest: &Digest) -> Option<&SignedVote> {
         self.votes.signed(digest)
+    }
+
+    /// A vote as it differs from this peer's own, if that is much shorter.
+    pub fn difference(&self, cx: &Context, peer: &PublicKey, vote: &Digest) -> Option<Difference> {
+        let theirs = self.claims.get(Step::Vote, cx.committee.seat_of(peer)?)?;
+        Difference::of(self.vote(vote)?, self.vote(&theirs.claim.subject)?)
+    }
+
+    /// The whole vote, if we still hold the one that it differs from.
+    pub fn vote_from(&self, difference: &Difference) -> Option<SignedVote> {
+        difference.apply(self.vote(&difference.base)?)
     }
 
     pub fn proof(&self, upload: Dated) -> Option<&Arc<Proof>> {

@@ -119,7 +119,7 @@ impl Votes {
                 from,
                 state,
             });
-        // Votes are large, and a liar can sign any number. We keep at most three for each seat.
+        // Votes are large, and a liar can sign any number. We keep at most four for each seat.
         self.held.retain(|digest, _| {
             wanted
                 .iter()

@@ -10,11 +10,12 @@ use lanternway_format::{Digest, PublicKey, Revoked};
 
 use super::Round;
 use crate::{
-    Checked, Event, Message, Quorum, Timing, Topic, View,
+    Checked, Event, Message, Quorum, Step, Timing, Topic, View,
     context::Context,
     effects::Effects,
     message::{NewView, Request, ViewChange},
     offence::{Offence, require},
+    records::ROUND,
 };
 
 /// Views that are no longer than the first. With six honest authorities connected, at most three
@@ -63,8 +64,11 @@ impl Round {
         }
         let view = self.progress.view;
         // The first leader can't propose without six votes, so its time starts only when we hold
-        // six.
-        if self.view_since.is_none() && (view > View::FIRST || self.has_votes_for_a_leader(cx)) {
+        // six, or once an honest peer is waiting for our time to end.
+        let is_awaited = self.count_impatient(cx) > cx.committee.liars();
+        if self.view_since.is_none()
+            && (view > View::FIRST || is_awaited || self.has_votes_for_a_leader(cx))
+        {
             self.view_since = Some(cx.now.monotonic);
             effects.emit(Event::View {
                 period: self.period(),
@@ -89,7 +93,7 @@ impl Round {
             end = end.map(|end| end.max(cx.after(earliest.since(cx.now.wall))));
         }
         self.view_ends = end;
-        if (end.max(prolonged)).is_some_and(|end| effects.wait_until(end)) {
+        if (end.max(prolonged)).is_some_and(|end| self.runs_out(cx, effects, end)) {
             self.request_view(cx, effects, view.next());
         }
     }
@@ -207,11 +211,41 @@ impl Round {
         let new_view = new_view.into_inner();
         if new_view.view() > self.progress.view {
             (self.proposal, self.view_since, self.leaving_since) = (None, None, None);
+            self.trials.clear();
         }
         self.progress.view = new_view.view();
-        self.progress.new_view = Some(new_view.clone());
-        // Liars may have sent their requests to us alone, so we pass on all six.
-        self.say(cx, effects, Message::NewView(new_view));
+        self.progress.new_view = Some(new_view);
+        effects.store(ROUND, &self.progress);
+        self.pass_on_view(cx, effects);
+    }
+
+    pub(super) fn pass_on_view(&self, cx: &Context, effects: &mut Effects) {
+        let mut peers = cx.peers();
+        peers.retain(|peer| self.may_lack_new_view(cx, peer));
+        self.send_view(cx, effects, &peers);
+    }
+
+    /// Sends the six requests on which we entered our view, while the round is open.
+    pub fn send_view(&self, cx: &Context, effects: &mut Effects, receivers: &[PublicKey]) {
+        let is_open = !self.is_decided() && !self.is_published(cx);
+        if let Some(new_view) = self.progress.new_view.as_ref().filter(|_| is_open) {
+            effects.send_to(receivers, Message::NewView(new_view.clone()));
+        }
+    }
+
+    /// Whether to pass the six requests on to this peer, since liars may have sent theirs to us alone.
+    ///
+    /// Nine such copies each way take a thin link for most of a view. A peer that has asked for the view gets the honest
+    /// requests as we did, and the proposal brings all six. So unless it leads, it gets them only if the view drags on.
+    fn may_lack_new_view(&self, cx: &Context, peer: &PublicKey) -> bool {
+        let (Some(seat), view) = (cx.committee.seat_of(peer), self.progress.view) else {
+            return false;
+        };
+        let request = self.claims.get(Step::ViewChange, seat);
+        let drags_on = |since| cx.now.monotonic >= since + cx.timing.view;
+        request.is_none_or(|it| it.claim.view() < view)
+            || seat == self.leader(cx, view) && self.proposal.is_none()
+            || self.view_since.is_some_and(drags_on)
     }
 
     pub(super) fn check_new_view(

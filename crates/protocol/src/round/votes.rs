@@ -184,7 +184,10 @@ impl Round {
             has_heard_voter: self.claims.has_heard_voter(vote.seat()),
             is_parent_put_off: parent_of(vote).is_some_and(|it| !self.would_take(cx, it)),
         };
-        let proposed = self.proposal.iter().flat_map(|proposal| {
+        let earlier = self
+            .unmerged()
+            .filter(|it| Some(*it) != self.proposal.as_ref());
+        let proposed = self.proposal.iter().chain(earlier).flat_map(|proposal| {
             (proposal.votes.iter()).map(|vote| wanted(vote, Some(proposal.signed.seat())))
         });
         let own = self.usable.values().chain(self.claims.of(Step::Vote));

@@ -9,7 +9,7 @@ use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Revoked};
 
 use super::{LEAST_BODY_LIMIT_BYTES, Round};
 use crate::{
-    Message, Offence, Signed, Topic,
+    Offence, Signed, Topic,
     context::Context,
     effects::Effects,
     fetch::Fetcher,
@@ -48,12 +48,14 @@ pub(super) fn vouches_needed(cx: &Context) -> usize {
 }
 
 impl Round {
-    pub(super) fn vouch(&self, cx: &Context, effects: &mut Effects, document: Digest) {
-        let topic = Topic::Vouch(self.progress.view);
+    /// Ours for a document that we have merged. Its body must be in the journal before this is sent.
+    pub(super) fn vouch(&self, cx: &Context, document: Digest) -> Option<Signed> {
         let limit = limit_for(self.bodies[&document].0.body_bytes());
-        if let Some(vouch) = self.claim(cx, topic, subject(cx, document, limit)) {
-            effects.broadcast(&cx.committee, Message::Claim(vouch));
-        }
+        self.claim(
+            cx,
+            Topic::Vouch(self.progress.view),
+            subject(cx, document, limit),
+        )
     }
 
     /// Keeps each seat's first vouch in its latest view.
@@ -70,15 +72,26 @@ impl Round {
         all.filter(|vouch| vouch.claim.view() == self.progress.view)
     }
 
+    /// Those that came singly, and those that a leader gathered. In each, a seat has at most one.
+    fn all_vouches(&self) -> [Vec<Signed>; 2] {
+        let single = self.vouches.values().map(|it| **it);
+        [
+            single.collect(),
+            self.gathered.iter().map(|it| **it).collect(),
+        ]
+    }
+
     pub(super) fn is_vouched_for(&self, cx: &Context, document: Digest) -> bool {
-        let vouches = Vec::from_iter(self.vouches_in_view());
-        shared_limit(cx, &vouches, document, vouches_needed(cx)).is_some()
+        self.all_vouches().into_iter().any(|mut vouches| {
+            vouches.retain(|it| it.claim.view() == self.progress.view);
+            shared_limit(cx, &vouches, document, vouches_needed(cx)).is_some()
+        })
     }
 
     /// How much text an honest authority says that this document may take.
     pub(super) fn vouched_limit_bytes(&self, cx: &Context, document: Digest) -> Option<usize> {
-        let vouches = Vec::from_iter(self.vouches.values().map(|vouch| **vouch));
-        shared_limit(cx, &vouches, document, cx.committee.liars() + 1)
+        (self.all_vouches().iter())
+            .find_map(|it| shared_limit(cx, it, document, cx.committee.liars() + 1))
     }
 
     /// Our own, and all if we lead. We may have counted on a holder that not every peer can hear.
@@ -96,14 +109,15 @@ impl Round {
         effects: &mut Effects,
         fetcher: &mut Fetcher,
     ) -> bool {
-        let is_long = self.change_bytes > LONG_CHANGE_BYTES && self.has_prepared();
-        let lacks = |it: &&Proposal| !self.bodies.contains_key(&it.signed.claim.subject);
-        let Some(proposal) = self.proposal.as_ref().filter(|it| is_long && lacks(it)) else {
+        let Some(proposal) = self
+            .unmerged()
+            .filter(|_| self.change_bytes > LONG_CHANGE_BYTES)
+        else {
             return false;
         };
         let votes = proposal.votes.iter().map(|vote| vote.claim.subject);
         for vote in votes.filter(|vote| self.votes.signed(vote).is_none()) {
-            for voucher in self.vouches_in_view() {
+            for voucher in self.all_vouches().concat() {
                 let voucher = cx.identity_of(voucher.seat());
                 fetcher.want_at_once(cx, effects, Item::Vote(vote), voucher);
             }
@@ -114,12 +128,15 @@ impl Round {
     /// Merges what we prepared on others' word, if its votes come after all. That saves fetching the
     /// document, and lets us show auditors the votes.
     pub(super) fn merge_late(&mut self, cx: &Context, effects: &mut Effects) {
-        if let Some(Proposal { signed, votes, .. }) = &self.proposal
-            && self.has_prepared()
-            && !self.bodies.contains_key(&signed.claim.subject)
-            && let Some(Err(_)) = self.merge(cx, effects, &votes.clone())
+        if let Some(votes) = self.unmerged().map(|it| it.votes.clone())
+            && self.merge(cx, effects, &votes).is_some()
         {
-            self.proposal = None;
+            self.unmerged = None;
         }
+    }
+
+    /// What we have prepared on others' word, while we lack its body.
+    pub(super) fn unmerged(&self) -> Option<&Proposal> {
+        (self.unmerged.as_ref()).filter(|it| !self.bodies.contains_key(&it.signed.claim.subject))
     }
 }

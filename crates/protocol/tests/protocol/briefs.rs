@@ -3,7 +3,7 @@
 use lanternway_format::{Digest, Height, Period};
 use lanternway_protocol::{
     Message,
-    message::{Brief, Item, SignedVote},
+    message::{Brief, Difference, Item, SignedVote},
 };
 
 use crate::{rig::*, votes::has_opened};
@@ -164,4 +164,42 @@ fn a_brief_that_cannot_be_read_counts_as_the_one_for_its_view() {
         rig.hear(1, message).unwrap();
     }
     assert!(!has_opened(&rig, 1));
+}
+
+/// A vote of this seat that names these uploads.
+fn naming(rig: &Rig, seat: u8, uploads: impl IntoIterator<Item = Digest>) -> SignedVote {
+    rig.vote(seat, |vote| {
+        vote.uploads = uploads.into_iter().collect();
+        vote.uploads.sort();
+    })
+}
+
+#[test]
+fn a_long_vote_that_is_fetched_goes_first_as_its_difference_from_the_askers_own() {
+    let mut rig = Rig::voting();
+    let own = naming(&rig, 1, (0..200).map(digest));
+    let wanted = naming(&rig, 8, (10..210).map(digest));
+    [&own, &wanted].into_iter().for_each(|it| rig.hear_vote(it));
+    let answers = rig
+        .fetch([Item::Vote(wanted.signed.claim.subject)])
+        .unwrap();
+    let [first @ Message::VoteDifference(difference), whole] = &answers[..] else {
+        panic!("{answers:?}");
+    };
+    assert_eq!(difference.apply(&own), Some(wanted));
+    assert!(first.encode().len() < whole.encode().len() / 5);
+}
+
+#[test]
+fn a_difference_is_expanded_only_once_it_has_been_asked_for() {
+    let mut rig = having_stamped(100);
+    let wanted = naming(&rig, 8, rig.opened_vote().uploads);
+    let difference = Difference::of(&wanted, &rig.own_vote().unwrap()).unwrap();
+    for is_asked in [false, true] {
+        if is_asked {
+            rig.hear(8, Message::Claim(wanted.signed)).unwrap();
+        }
+        (rig.hear(8, Message::VoteDifference(difference.clone()))).unwrap();
+        assert_eq!(has_opened(&rig, 8), is_asked);
+    }
 }

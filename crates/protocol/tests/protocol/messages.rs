@@ -336,3 +336,24 @@ fn a_new_link_gets_again_what_the_old_one_may_have_lost() {
     assert_eq!(rig.fetched(2), [Item::Vote(vote.signed.claim.subject)]);
     assert_eq!(rig.sent(1), []);
 }
+
+/// A liar that revokes its key just after it has lied sends the same, and so goes free.
+#[test]
+fn a_thief_convicts_nobody_with_a_key_whose_revocation_no_list_has_yet() {
+    let mut rig = Rig::voting();
+    let proof = proof(&rig, rig.round().0);
+    let (identity, certificate) = (
+        rig.identity(8),
+        lanternway_format::testing::signer(&rig.net.identities[8], 2, 2).certificate,
+    );
+    rig.hear(
+        8,
+        Message::Revocation {
+            identity,
+            certificate,
+        },
+    )
+    .unwrap();
+    rig.hear(1, Message::Equivocation(proof.into())).unwrap();
+    assert_eq!(proofs(&rig), 0);
+}

@@ -67,15 +67,37 @@ fn five_that_start_under_a_bad_time_server_do_not_take_the_sixth_with_them() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the six lack the current list")]
-fn one_of_the_last_six_follows_peers_that_ran_through_its_pause_and_then_rebooted() {
+/// Seat 0 is paused while its five peers run. As it wakes they go down for a while, and all six clocks are stepped.
+fn paused_before_peers_reboot(pause: Duration, downtime: Duration, step: Duration) -> Nine {
     let mut nine = Nine::without(&[6, 7, 8], |_| 0);
     nine.wait(PERIOD);
-    nine.pause(0, 3 * PERIOD);
+    nine.pause(0, pause);
+    (1..6).for_each(|seat| nine.stop(seat));
+    nine.wait(downtime);
+    (0..6).for_each(|seat| nine.hosts[seat].clock_ahead_ms = step.as_millis() as i64);
     (1..6).for_each(|seat| start_again(&mut nine, seat, true));
     nine.heal();
-    assert_six_are_on_time(&mut nine);
+    nine
+}
+
+#[test]
+fn one_of_the_last_six_follows_peers_that_ran_through_its_pause_and_then_rebooted() {
+    let zero = Duration::ZERO;
+    for (pause, downtime) in [
+        (3 * PERIOD, zero),
+        (3 * PERIOD, PERIOD / 2),
+        (PERIOD / 3, zero),
+    ] {
+        assert_six_are_on_time(&mut paused_before_peers_reboot(pause, downtime, zero));
+    }
+}
+
+#[test]
+fn a_pause_lets_no_bad_time_server_take_it_a_period_ahead() {
+    let mut nine = paused_before_peers_reboot(3 * PERIOD, Duration::ZERO, PERIOD);
+    nine.wait(5 * PERIOD);
+    let round = nine.schedule().round_at(nine.time()).0;
+    assert!(nine.newest_periods().iter().all(|it| *it <= round));
 }
 
 #[test]

@@ -90,20 +90,120 @@ fn it_then_prefers_more_holders_to_more_votes() {
     assert_eq!(proposed(&rig), Some(Vec::from_iter(0..=5)));
 }
 
-/// A known issue: seats 7 and 8 may be liars that won't vouch. Four honest ones hold only the first six votes.
+/// These seats answer the trials that they have been sent so far.
+fn answer_trials(rig: &mut Rig, votes: &[SignedVote], seats: &[u8]) {
+    for &seat in seats {
+        for message in rig.sent(seat) {
+            if let Message::Trial(Ready { votes: tried, .. }) = message {
+                let mut votes = votes.to_vec();
+                votes.retain(|it| tried.contains(&it.signed.claim));
+                let claim = rig.claim(VOUCH, vouched(rig.merge(&votes).digest(), 26));
+                (rig.hear(seat, Message::Vouches(vec![rig.sign(seat, claim)]))).unwrap();
+            }
+        }
+    }
+}
+
+/// Seats 7 and 8 are liars that won't vouch, and spoil one choice together or one each. Four honest ones hold only the first six votes.
 #[test]
-#[should_panic(expected = "liars can spoil the view")]
 fn a_leader_that_lacks_six_holders_proposes_what_four_honest_ones_hold() {
+    let both = [0, 1, 2, 3, 7, 8].as_slice();
+    for claimed in [
+        [both, both],
+        [&[0, 1, 2, 3, 4, 7, 8], &[0, 1, 2, 3, 5, 7, 8]],
+    ] {
+        let (mut rig, votes) = leading(0);
+        rig.hear_ready(1..=2, 0, &votes);
+        rig.hear_ready([3], 0, &votes[..6]);
+        for (liar, seats) in (7..).zip(claimed) {
+            rig.hear_ready(
+                [liar],
+                0,
+                &Vec::from_iter(seats.iter().map(|it| votes[*it].clone())),
+            );
+        }
+        rig.wait(VIEW);
+        for _ in 0..2 {
+            rig.wait(VIEW / 4);
+            answer_trials(&mut rig, &votes, &[1, 2, 3]);
+        }
+        assert_eq!(
+            proposed(&rig),
+            Some(Vec::from_iter(0..=5)),
+            "liars can spoil the view"
+        );
+    }
+}
+
+#[test]
+fn a_leader_sends_the_vouches_of_a_trial_with_its_proposal_and_repeats_them() {
     let (mut rig, votes) = leading(0);
-    rig.hear_ready(1..=2, 0, &votes);
-    rig.hear_ready([3], 0, &votes[..6]);
-    rig.hear_ready(7..=8, 0, &[&votes[..4], &votes[7..]].concat());
-    rig.wait(2 * VIEW - VIEW / 2);
+    rig.hear_ready(1..=3, 0, &votes);
+    rig.wait(VIEW);
+    answer_trials(&mut rig, &votes, &[1, 2, 3]);
+    assert_eq!(proposed(&rig), None);
+    for wait in [VIEW / 2, RESEND] {
+        rig.forget();
+        rig.wait(wait);
+        assert_eq!(
+            find!(rig.sent(5), Message::Vouches(it) => it.len()),
+            Some(4)
+        );
+    }
+}
+
+#[test]
+fn it_vouches_for_two_trials_of_a_views_leader_and_prepares_none() {
+    let mut rig = Rig::voting();
+    let (votes, leader, view) = (rig.hear_votes(1..=8), rig.leader(0), View::FIRST);
+    for (from, count, answers) in [(8, 6, 0), (leader, 6, 1), (leader, 7, 2), (leader, 8, 2)] {
+        let votes = votes[..count].iter().map(|it| it.signed.claim).collect();
+        rig.hear(from, Message::Trial(Ready { view, votes }))
+            .unwrap();
+        assert_eq!(count!(rig.sent(leader), Message::Vouches(_)), answers);
+    }
+    let subject = find!(rig.sent(leader), Message::Vouches(it) => it[0].claim.subject);
     assert_eq!(
-        proposed(&rig),
-        Some(Vec::from_iter(0..=5)),
-        "liars can spoil the view"
+        subject,
+        Some(vouched(rig.merge(&votes[..6]).digest(), START))
     );
+    assert_eq!(rig.said(PREPARE), None);
+}
+
+#[test]
+fn it_prepares_on_four_seats_vouches_from_the_leader_whatever_else_the_liars_have_signed() {
+    for (seats, is_prepared) in [
+        (&[1, 2, 7, 8][..], true),
+        (&[1, 7, 8], false),
+        (&[1, 7, 8, 8], false),
+    ] {
+        let mut rig = Rig::voting();
+        let mut votes = rig.hear_votes(1..=5);
+        votes.push(rig.vote(8, |_| {}));
+        let merged = rig.merge(&votes).digest();
+        let claim = rig.claim(VOUCH, vouched(merged, START));
+        let vouches = seats.iter().map(|seat| rig.sign(*seat, claim)).collect();
+        rig.hear(rig.leader(0), Message::Vouches(vouches)).unwrap();
+        rig.hear_claims(7..=8, Topic::Vouch(View(1)), digest(1));
+        rig.hear_proposal(&rig.proposal(0, merged, &votes)).unwrap();
+        assert_eq!(rig.said(PREPARE).is_some(), is_prepared);
+    }
+}
+
+#[test]
+fn a_vote_that_comes_in_a_later_view_saves_it_fetching_the_document_too() {
+    let mut rig = Rig::voting();
+    let mut votes = rig.hear_votes(1..=5);
+    votes.push(rig.vote(8, |_| {}));
+    let merged = rig.merge(&votes).digest();
+    // It knows the liar by another vote, so only the proposal makes it want this one.
+    rig.hear_vote(&rig.vote(8, |vote| vote.settings.merge.versions = vec![9]));
+    rig.hear_proposal(&rig.proposal(0, merged, &votes)).unwrap();
+    rig.hear_claims(1..=4, VOUCH, vouched(merged, START));
+    rig.hear_requests(1..=6, 1);
+    rig.hear_vote(&votes[5]);
+    rig.hear(1, rig.decided(merged)).unwrap();
+    assert!(!rig.fetched(1).contains(&Item::Body(merged)));
 }
 
 #[test]

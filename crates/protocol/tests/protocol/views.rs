@@ -14,7 +14,9 @@ fn prepared(rig: &Rig, view: u64, subject: Digest) -> Quorum {
 
 /// The certificate of the last view that it entered.
 fn entered(rig: &Rig) -> Option<NewView> {
-    find!(rig.sent(1).into_iter().rev(), Message::NewView(new_view) => new_view)
+    let all = (1..=8).flat_map(|seat| rig.sent(seat));
+    (all.filter_map(|it| find!([it], Message::NewView(new_view) => new_view)))
+        .max_by_key(NewView::view)
 }
 
 fn hear_new_view(rig: &mut Rig, new_view: NewView) -> Result<(), Offence> {
@@ -86,7 +88,7 @@ fn it_enters_a_view_on_six_requests_for_that_view_and_not_five() {
     assert_eq!(entered(&rig), None);
     rig.hear_requests(6..=6, 1);
     assert_eq!(entered(&rig).unwrap().view(), View(1));
-    assert_eq!(count!(rig.sent(1), Message::NewView(_)), 1);
+    assert_eq!(count!(rig.sent(8), Message::NewView(_)), 1);
     assert_eq!(
         count!(
             rig.events(),
@@ -373,4 +375,59 @@ pub fn only_six_prepares_of_this_round_are_a_prepare_certificate() {
         let change = rig.view_change(1, 1, Some(&rig.quorum(seats, claim)));
         assert_eq!(rig.hear(1, Message::ViewChange(change)), outcome);
     }
+}
+
+/// It has prepared in the first view, and its time is up. No peer's is.
+fn impatient() -> (Rig, Digest, Message) {
+    let mut rig = Rig::voting();
+    rig.script(1..=8, |peer| peer.grows_impatient = false);
+    let document = rig.hear_good_proposal().digest();
+    rig.assert_after(2 * VIEW - GRACE / 2, |rig| {
+        count!(rig.sent(1), Message::Impatient(_)) > 0
+    });
+    rig.wait(VIEW);
+    let word = find!(rig.sent(1), word @ Message::Impatient(_) => word).unwrap();
+    (rig, document, word)
+}
+
+#[test]
+fn it_stays_in_a_view_with_a_proposal_until_the_time_of_six_is_up() {
+    let (mut rig, _, word) = impatient();
+    (1..=3).for_each(|seat| rig.hear(seat, word.clone()).unwrap());
+    rig.hear_requests(4..=4, 1);
+    assert!(!rig.has_asked_for_view(1));
+    rig.forget();
+    rig.wait(RESEND);
+    assert!(rig.sent(1).contains(&word));
+    rig.hear(5, word).unwrap();
+    assert!(rig.has_asked_for_view(1));
+}
+
+#[test]
+fn it_still_commits_there_when_a_slow_peers_prepare_comes() {
+    let (mut rig, document, word) = impatient();
+    (1..=4).for_each(|seat| rig.hear(seat, word.clone()).unwrap());
+    rig.hear_claims(1..=5, PREPARE, document);
+    assert_eq!(rig.said(COMMIT), Some(document));
+}
+
+#[test]
+fn one_without_six_votes_starts_its_time_once_three_peers_are_waiting_for_it() {
+    let (.., word) = impatient();
+    let mut rig = Rig::voting();
+    (1..=2).for_each(|seat| rig.hear(seat, word.clone()).unwrap());
+    rig.wait(2 * VIEW);
+    rig.hear(3, word).unwrap();
+    rig.assert_after(VIEW, |rig| rig.has_asked_for_view(1));
+}
+
+#[test]
+fn a_views_six_requests_go_at_once_only_to_its_leader_and_to_those_who_have_not_asked() {
+    let mut rig = Rig::voting();
+    rig.hear_requests(1..=5, 1);
+    let has_them = |rig: &Rig, seat| count!(rig.sent(seat), Message::NewView(_)) > 0;
+    let told = Vec::from_iter((1..=8).filter(|seat| has_them(&rig, *seat)));
+    assert_eq!(told, [rig.leader(1), 6, 7, 8]);
+    rig.wait(VIEW + RESEND);
+    assert!(has_them(&rig, 1));
 }

@@ -61,6 +61,7 @@ fn every_version_is_sent_those_messages_as_they_are() {
 fn the_last_kind_of_version_7_keeps_its_number() {
     assert_eq!(MessageKind::Reserve as u8, 54);
     assert!(PeerVersion::V7.reads(MessageKind::Reserve));
+    assert!(!PeerVersion::V7.reads(MessageKind::Reached));
 }
 
 /// A lost disk is noticed only by its marker, so word of a stored upload must wait for that.

@@ -22,6 +22,10 @@ impl Draw {
     pub(super) fn upgrades(&mut self) {
         let mut hosts: Vec<usize> = (0..SEATS).collect();
         hosts.shuffle(&mut self.rng);
+        self.plan.old_links = hosts[..self.plan.seed as usize % SEATS]
+            .iter()
+            .copied()
+            .collect();
         let case = self.plan.seed % 3;
         if case > 0 {
             self.plan.liars = hosts.drain(..2).collect();

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use lanternway_format::binary;
 use lanternway_protocol::{
-    Input, Lane, Pace, Timing,
+    Input, Lane, Pace, PeerVersion, Timing,
     link::{ACKNOWLEDGEMENT_BYTES, ACKNOWLEDGEMENT_INTERVAL, FRAME_HEADER_BYTES, Outbox},
     message::MessageKind,
 };
@@ -153,9 +153,21 @@ impl Simulation<'_> {
             self.facts.now,
         );
         if self.facts.is_honest(channel.0) {
-            let outbox = connection
-                .outbox
-                .get_or_insert_with(|| Outbox::new(channel.2));
+            let is_old = [channel.0, channel.1]
+                .iter()
+                .any(|it| self.facts.plan.old_links.contains(*it));
+            let outbox = connection.outbox.get_or_insert_with(|| {
+                let mut outbox = Outbox::new(channel.2);
+                outbox.restart(
+                    now,
+                    if is_old {
+                        PeerVersion::default()
+                    } else {
+                        PeerVersion::ALL[0]
+                    },
+                );
+                outbox
+            });
             if !outbox.push(parcel.bytes.clone(), now) {
                 return false;
             }
