@@ -41,3 +41,19 @@ No rule can end that wait and still keep a running authority from a bad time ser
 In both, A's system clock gains a day on its monotonic clock, and five peers with empty journals tell the new time. The disks can be made alike too, by having the five go down at the same instant.
 So A does the same in both. If it follows in the first run, it completes a quorum for tomorrow's period in the second. There, two of the five may be liars, so three reboots would be enough.
 That document would outrank every true one, whereas waiting costs only time. Following five peers unless three others disagree was considered, and fails on these same two runs.
+
+## Peers that ran through the pause and then rebooted
+
+That proof doesn't cover peers that were up during the pause, and the wait was the same. Their clocks had run through it, and only the reboot erased that.
+
+While a peer is silent, each authority now stores the agreed time, eight times a period. With its answer to a ping from one that is behind that, it sends the note (`Reached`, peer version 8). A peer counts as a witness of a step if its note was ahead of the paused machine's time, which shows a true pause, and the new time is less than a period past the note.
+
+| Option, each only reasoned but the last | Verdict |
+|---|---|
+| Peers tell the last round that they entered, which is on disk already | It needs no write, but shows nothing of a pause within one period, and would allow a step of two |
+| Follow only as far as the note | The machine would stay behind by its peers' reboot for good |
+| Follow to the system clock, if that is within a period of the note | Built. It is the tolerance that a restart has already |
+
+**Tests.** `one_of_the_last_six_follows_peers_that_ran_through_its_pause_and_then_rebooted` was expected to fail. It now also has a pause of a third of a period, and peers that stay off for half of one. `a_pause_lets_no_bad_time_server_take_it_a_period_ahead` guards the bound.
+
+**Cost.** Up to eight small writes a period while a peer is down. After a true pause, a bad time server that also steps three rebooting peers can bring rounds forward by less than a period. Peers that stay off for longer than the pause, or than a period, still prove nothing.

@@ -13,3 +13,5 @@
 **Cost.** `audit proof FILE` needs a server. A liar that revokes its key before any authority has the proof escapes.
 
 **Why that has no fix.** A liar signs two claims, revokes its key, and the proof turns up afterwards. Or an honest authority revokes a stolen key, and the thief then signs the same two claims. Signatures are deterministic and undated, so the bytes, the lists and all that honest parties have seen are the same. Two liars can say that they held the proof earlier, so it takes three. Any rule that convicts in the first case convicts in the second. `a_liar_that_revokes_its_key_before_three_hold_the_proof_is_convicted` is expected to fail.
+
+**A fix that was tried.** A liar can escape by sending its revocation just after its two claims, since authorities take no proof by a key that they have heard is revoked. I let them take one until a list has the revocation. No test objected, so I wrote the other side: an owner revokes, and its thief signs two claims a moment later. The owner was convicted, and the change was undone. `a_thief_convicts_nobody_with_a_key_whose_revocation_no_list_has_yet` now guards that. Asking that one claim be held from before the revocation doesn't help, since the thief need only sign the other.

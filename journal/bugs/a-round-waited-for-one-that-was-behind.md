@@ -29,3 +29,13 @@ Gathering the vouches first would end that. It wasn't built, since each liar the
 
 A burst can outgrow any thin link. Each peer names each upload in 32 bytes, so 2,000 take 10 s at 0.25 Mbit/s before the document has begun. I also had the thin one stop all fetching from the proposal on. That made no row on time, and cost a view, so it was undone.
 Only [waiting for the slowest peer](../design/proofs-of-the-limits.md#one-or-two-thin-links) would help, and one liar could then slow every receipt.
+
+## Gathering the vouches first
+
+That was built later (`round/trials.rs`, peer version 8). A leader without six holders asks the holders of its choice for their vouches, and leaves those who don't answer out of its next choice. Each failed trial exposes a liar, so the third choice has only honest holders. It sends the vouches with its proposal, and followers keep those apart, since a liar could displace its own by signing another.
+
+The trials run in time that the leader spent waiting anyway, and it proposes when it did before. With no answers, as from release 0.6, it proposes as before too. A follower merges for at most two trials in a view. The model of vouches now has vouches without a prepare, and every journaled body is coded again when a newer document comes.
+
+My first version sent the signed claims, 1.5 kB to each holder, and waited a grace more once anyone had answered. In 40 runs on thin links that raised the late lists from 13 to 24. The second sends 400 bytes, and waits only after a second trial. Beside [the other changes](../design/leaving-a-view-together.md), 6 of 40 were late with trials and 5 without.
+
+`a_leader_that_lacks_six_holders_proposes_what_four_honest_ones_hold` passes, now with peers that answer, and with liars that spoil one choice each. A later view has 1.25 s for both trials, so with round trips of 280 ms, merges of over 0.3 s can still leave it a blind choice. No run of nine shows this attack.

@@ -13,3 +13,5 @@ My first version wrote it at once. `the_data_of_a_later_release_is_refused_and_l
 **Cost.** A start reads its records twice.
 
 **What is left.** A start goes on if its name can't be written, since a full disk must not stop it. Where that befalls a file that exists, and locks don't work either, the gap is as before.
+
+**That gap, later.** Such a start now takes a digest of the records, the marker and the pledges before it reads them. Once its name is written it takes another, and exits if the two differ. Waiting for room at the start would be simpler, but the authority could then not report its full disk. The test is `a_start_that_could_not_write_its_name_goes_on_only_if_nobody_has_written_since`. It costs nothing unless the disk is full.

@@ -14,3 +14,22 @@ Limiting a period's change wasn't built. It needs a new merge version, and a bud
 **Cost.** Up to one copy of each missing vote from each voucher, for such changes alone.
 
 **What remains.** Only 0.7 s is left, so one more fault makes the five late. By reasoning, so do liars' votes that name many uploads which only the holder has. In two scripts for that the five were on time, since they never had to fetch the document.
+
+## The votes as differences
+
+The time went into two votes of 273 kB on one connection, which junk holds to 100 kB/s. Nearly all of that names uploads which the asker's own vote names too. So a fetched vote now goes first as a bit for each upload of the asker's vote, with the rest in full (`VoteDifference`, peer version 8). The whole vote still follows, since the state machine doesn't know whether the peer reads differences.
+
+These are simulated seconds until the last serves, on three seeds. The deadline is 15.
+
+| | Before | With differences |
+|---|---|---|
+| No reset | 13.9, 14.0, 14.2 | 11.5 to 11.6 |
+| The holder's connections are reset | All three late | 11.5 to 11.6 |
+
+A follower also forgot the proposal when its view ended, and with it which votes to ask for. It now keeps the last one that it prepared on others' word.
+
+**Wrong guess.** The first run showed no gain at all. The simulator's links spoke the oldest peer version, and dropped every new message.
+
+**Tests.** `a_change_of_megabytes_whose_one_holder_has_its_connections_reset_is_on_time` was expected to fail. `a_vote_that_comes_in_a_later_view_saves_it_fetching_the_document_too` has the view, and two in `briefs.rs` the message.
+
+**What still remains,** by reasoning: liars' votes can name megabytes of uploads that only the holder has. Those bytes must cross in any form. And a follower that the lying leader never sent its proposal doesn't know the votes, and fetches the document.

@@ -1,7 +1,5 @@
 """An authority restarts on a disk whose syncs take 0.7 s, which strace simulates.
 
-It also slows the eight syncs of the runtime folder, which a real host has in memory.
-
 If it is among the last six and restarts in a round, every second of that comes off the deadline.
 """
 

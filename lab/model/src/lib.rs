@@ -14,6 +14,7 @@ pub mod hosts;
 pub mod rejoining;
 pub mod replacement;
 pub mod revocation;
+pub mod stamping;
 pub mod suite;
 pub mod voiding;
 pub mod vouching;

@@ -12,6 +12,7 @@ use crate::hosts::{self, Hosts};
 use crate::rejoining::Rejoining;
 use crate::replacement::{self, Replacement};
 use crate::revocation::{Revocation, Thieves};
+use crate::stamping::{self, Stamping};
 use crate::voiding::{self, Voiding};
 use crate::vouching::{self, Vouching};
 
@@ -30,6 +31,8 @@ pub enum Case {
     Rejoining(Rejoining),
     /// Stolen keys.
     Revocation(Revocation),
+    /// Stamps across lost disks.
+    Stamping(Stamping),
     /// A hand-over and a voiding.
     Voiding(Voiding),
     /// Preparing on others' word.
@@ -72,9 +75,14 @@ pub fn quick() -> Vec<Case> {
         thefts(3, Thieves::OffPath),
         thefts(1, Thieves::OnPathWhileOwnerWaits),
         voided(Committee::FOUR, 1, None),
-        vouched(Committee::FOUR, 3, None),
+        tried(Committee::FOUR, 3),
+        tried(Committee::NINE, 1),
         vouched(Committee::NINE, 2, None),
         rejoined(6, true, 1),
+        stamped(2, false, None),
+        // The wait is needed only against a second loss.
+        stamped(1, false, Some(stamping::Broken::NoWait)),
+        stamped(1, true, None),
     ]
 }
 
@@ -89,7 +97,8 @@ pub fn large() -> Vec<Case> {
         rivals(Committee::NINE, 3, false, None),
         moves(2, 4, None),
         moves(3, 3, None),
-        registered(2, 5, None),
+        registered(2, 4, None),
+        tried(Committee::NINE, 2),
         voided(Committee::FOUR, 2, None),
         rejoined(8, true, 3),
         rejoined(6, false, 2),
@@ -141,6 +150,10 @@ pub fn broken() -> Vec<Case> {
         moves(2, 4, Some(hosts::Broken::LostPeersCount)),
         moves(2, 4, Some(hosts::Broken::ReplacedPeersCount)),
         moves(2, 4, Some(hosts::Broken::NumbersNotPassedOn)),
+        stamped(1, false, Some(stamping::Broken::NoHoldingBack)),
+        stamped(2, false, Some(stamping::Broken::NoWait)),
+        stamped(1, true, Some(stamping::Broken::LeaverBacks)),
+        stamped(2, true, None),
         rejoined(5, false, 1),
         rejoined(6, true, 2),
         rejoined(8, true, 4),
@@ -247,10 +260,29 @@ fn voided(committee: Committee, periods: u8, broken: Option<voiding::Broken>) ->
     })
 }
 
+fn tried(committee: Committee, views: usize) -> Case {
+    Case::Vouching(Vouching {
+        committee,
+        views,
+        has_trials: true,
+        broken: None,
+    })
+}
+
 fn vouched(committee: Committee, views: usize, broken: Option<vouching::Broken>) -> Case {
     Case::Vouching(Vouching {
         committee,
         views,
+        has_trials: false,
+        broken,
+    })
+}
+
+fn stamped(losses: usize, asks_ahead: bool, broken: Option<stamping::Broken>) -> Case {
+    Case::Stamping(Stamping {
+        committee: Committee::NINE,
+        losses,
+        asks_ahead,
         broken,
     })
 }
@@ -366,13 +398,24 @@ impl fmt::Display for Case {
                 format!("a voiding, periods {periods}"),
                 broken.map(|rule| format!(", {rule:?}")),
             ),
-            Self::Vouching(Vouching {
+            Self::Stamping(Stamping {
                 committee,
-                views,
+                losses,
+                asks_ahead,
                 broken,
             }) => (
                 committee,
-                format!("vouches, views {views}"),
+                format!("stamps, lost disks {losses}, asking ahead {asks_ahead}"),
+                broken.map(|rule| format!(", {rule:?}")),
+            ),
+            Self::Vouching(Vouching {
+                committee,
+                views,
+                has_trials,
+                broken,
+            }) => (
+                committee,
+                format!("vouches, views {views}, trials {has_trials}"),
                 broken.map(|rule| format!(", {rule:?}")),
             ),
             Self::Handover(Handover {
@@ -402,6 +445,7 @@ impl Case {
             Self::Handover(model) => explore(model, threads),
             Self::Hosts(model) => explore(model, threads),
             Self::Rejoining(model) => explore(model, threads),
+            Self::Stamping(model) => explore(model, threads),
             Self::Voiding(model) => explore(model, threads),
             Self::Vouching(model) => explore(model, threads),
             Self::Replacement(model) => explore(model, threads),

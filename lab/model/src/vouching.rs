@@ -21,6 +21,8 @@ pub struct Vouching {
     pub committee: Committee,
     /// Views in the round, at most [`MAX_VIEWS`].
     pub views: usize,
+    /// Whether an authority may vouch without preparing, as for a trial.
+    pub has_trials: bool,
     /// The rule that is switched off, if any.
     pub broken: Option<Broken>,
 }
@@ -147,11 +149,8 @@ impl Model for Vouching {
                         view,
                         Prepare::WithVouch { was_behind },
                     ));
-                    steps.push(Step::Prepare(
-                        index,
-                        view,
-                        Prepare::OnlyVouch { was_behind },
-                    ));
+                    let trial = Step::Prepare(index, view, Prepare::OnlyVouch { was_behind });
+                    steps.extend(self.has_trials.then_some(trial));
                 }
                 if self.is_vouched_for(state, node, view) || self.may_repeat(state, view) {
                     steps.push(Step::Prepare(index, view, Prepare::OnOthersWord));

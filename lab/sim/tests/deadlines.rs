@@ -252,6 +252,45 @@ fn so_do_two() {
     assert_only_they_are_late(&burst_beside(&[7, 8], 250, 1000), "{7, 8}");
 }
 
+/// Seat 8 has 100 kbit/s. Seven seats take 100 uploads each from 2 s before the cut, and these three are cut off just before it.
+fn late_burst(cut_off: [usize; 3]) -> Plan {
+    let script = "relays = 3000\nrounds = 2\nlatency_ms = 140\nis_quiet = true
+        [[moves]]\nmove = 'upload'\nkeys = 'listed'\nopen = 100\npace_ms = 10
+        is_split = true\nspares = [7, 8]\nspan.from_ms = 58000";
+    let mut plan = toml::from_str::<Script>(script).unwrap().plan();
+    (plan.thin_lines, plan.thin_factor) = (Hosts::from_iter([8]), 100);
+    let (at, fault) = (
+        second_cut() - Duration::from_millis(200),
+        LinkFault::around(Hosts::from_iter(cut_off)),
+    );
+    plan.link_faults.push((at..Duration::MAX, fault));
+    plan
+}
+
+#[track_caller]
+fn assert_five_are_on_time(plan: &Plan) {
+    if let Err(failure) = plan.run(false) {
+        assert!(
+            failure.to_string().contains("}, {8} don't serve"),
+            "the five are late too: {failure}"
+        );
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_burst_beside_a_thin_sixth_delays_only_its_own_serving() {
+    assert_five_are_on_time(&late_burst([0, 1, 2]));
+}
+
+/// A known issue: each change of view waits for the thin one, and the fourth view begins too late.
+#[test]
+#[should_panic(expected = "the five are late too")]
+#[ignore = "long"]
+fn a_burst_beside_a_thin_sixth_and_three_dead_leaders_delays_only_its_own_serving() {
+    assert_five_are_on_time(&late_burst([3, 4, 5]));
+}
+
 /// Every processor is so many times slower, and every sync takes 1.5 s.
 fn starved(slower_work: u32) -> Plan {
     Plan {
@@ -266,7 +305,7 @@ fn control_slow_disks_and_a_hundredth_of_a_processor_cost_no_deadline() {
     play(&starved(100));
 }
 
-/// A known issue: the round's own work then outlasts the deadline, whatever the timers do.
+/// A limit: the round's own work then outlasts the deadline, whatever the timers do.
 #[test]
 #[should_panic(expected = "don't serve period")]
 fn slow_disks_and_a_three_hundredth_of_a_processor_cost_no_deadline() {

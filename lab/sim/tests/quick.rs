@@ -88,7 +88,7 @@ fn one_of_six_that_restarts_at_a_cut_after_a_reboot_on_a_wrong_clock_costs_no_pe
     run(Family::Clocks, [200]);
 }
 
-/// A known issue: seven have lost their disks, and four restart just after a cut, before a peer that remembers has their
+/// A limit: seven have lost their disks, and four restart just after a cut, before a peer that remembers has their
 /// numbers. Another host could have run unnoticed, so they don't go by their journals, and sit that round out.
 #[test]
 #[should_panic(expected = "don't serve period 3")]

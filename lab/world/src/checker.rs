@@ -115,12 +115,23 @@ impl Checker {
         if self.parties.honest(host).is_none() {
             return 0;
         }
+        require!(
+            self.breaches,
+            !value.is_some_and(|it| Stamped::is_unreadable(key, it)),
+            StampsAreKept,
+            "host {host} writes {key}, which can't be read"
+        );
         let stamped = self.stamped.entry(host).or_default();
         let deleted = stamped.write(key, value);
         for upload in &deleted {
             stamped.judge_deletion(&self.documents, host, *upload, &mut self.breaches);
         }
         deleted.len()
+    }
+
+    /// Takes the news that no disk and no cache has a document after this period, so that none of those can stay.
+    pub fn lost_documents_after(&mut self, period: Period) {
+        self.documents.lose_after(period);
     }
 
     /// Takes the news that a host has sent what can't be decoded.

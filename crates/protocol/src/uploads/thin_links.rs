@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use crate::{Slowest, context::Context};
+use lanternway_format::{Period, Schedule, Timestamp};
+
+use crate::{Slowest, Timing, context::Context};
 
 /// What an origin may pass on even while the thin links have no room. Three peers that are all but cut off must not
 /// stop the other six's receipts. Six origins at this rate carry the usual uploads of 8,000 relays.
@@ -13,6 +15,9 @@ const LEAST_BYTES_A_SECOND: usize = 500;
 
 /// How long it saves that up. Each batch costs a certificate, however short it is.
 const TURN: Duration = Duration::from_secs(3);
+
+/// A round that has no document after so many first views' time is held up by something else.
+const LONGEST_ROUND_VIEWS: u32 = 12;
 
 #[derive(Default)]
 pub(super) struct ThinLinks {
@@ -33,7 +38,11 @@ impl ThinLinks {
             self.remembered_until = cx.after(cx.network().schedule().length);
         }
         match slowest.room_bytes {
-            _ if cx.now.monotonic < self.remembered_until && is_near_a_round(cx) => 0,
+            _ if cx.now.monotonic < self.remembered_until
+                && is_near_a_round(cx.network().schedule(), cx.now.wall, cx.newest_period()) =>
+            {
+                0
+            }
             0 if self.next_turn + cx.batch_delay() <= cx.now.monotonic => {
                 LEAST_BYTES_A_SECOND * TURN.as_secs() as usize
             }
@@ -43,9 +52,24 @@ impl ThinLinks {
 }
 
 /// From a sixth of a period before a cut until its document. One that is late still comes first, but one that can't
-/// be made at all leaves uploads a third of each period.
-fn is_near_a_round(cx: &Context) -> bool {
-    let (schedule, now) = (cx.network().schedule(), cx.now.wall);
-    let round = schedule.round_at(now + (schedule.length / 6).min(cx.timing.upload));
-    cx.newest_period() < round && now < schedule.cut(round) + schedule.length / 2
+/// be made at all leaves uploads a third of each period, and most of a long one.
+fn is_near_a_round(schedule: &Schedule, now: Timestamp, newest: Period) -> bool {
+    let timing = Timing::new(schedule);
+    let round = schedule.round_at(now + (schedule.length / 6).min(timing.upload));
+    let longest = (schedule.length / 2).min(LONGEST_ROUND_VIEWS * timing.view);
+    newest < round && now < schedule.cut(round) + longest
+}
+
+#[test]
+fn a_round_without_a_document_stops_uploads_for_twelve_views_at_most() {
+    for (length_s, stopped_s) in [(60, 30), (3600, 240)] {
+        let (genesis, length) = (Timestamp(1 << 40), Duration::from_secs(length_s));
+        let schedule = Schedule { genesis, length };
+        let end = schedule.cut(Period(5)) + Duration::from_secs(stopped_s);
+        let times = [end - Duration::from_millis(1), end];
+        assert_eq!(
+            times.map(|it| is_near_a_round(&schedule, it, Period(4))),
+            [true, false]
+        );
+    }
 }

@@ -47,8 +47,6 @@ pub struct Part {
     /// When it last caught up after being lost.
     pub recovered: Timestamp,
     pub is_founded: bool,
-    /// How many voidings it knew of when it last started.
-    voidings: usize,
     backdates: bool,
     /// Whether it is a thief that doesn't get what is sent to its seat's address.
     is_off_path: bool,
@@ -132,7 +130,6 @@ impl Story {
                 last_trouble: String::new(),
                 recovered: GENESIS,
                 is_founded: host < 11,
-                voidings: 0,
                 backdates: false,
                 is_off_path: false,
                 identity,

@@ -102,7 +102,7 @@ fn it_enters_a_view_on_six_requests_for_that_view_and_not_five() {
     );
     rig.forget();
     rig.wait(RESEND);
-    assert_eq!(count!(rig.sent(1), Message::NewView(_)), 1);
+    assert_eq!(count!(rig.sent(8), Message::NewView(_)), 1);
     assert_eq!(count!(rig.sent(1), Message::ViewChange(_)), 0);
 }
 

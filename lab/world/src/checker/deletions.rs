@@ -31,6 +31,12 @@ impl Stamped {
         stamped
     }
 
+    /// Whether this is a record of stamped uploads that can't be read. A test may damage one, but no authority may write one.
+    pub fn is_unreadable(key: &str, value: &Bytes) -> bool {
+        (key.starts_with("certificate-") || key.starts_with("reserve-"))
+            && uploads_in(key, value).is_none()
+    }
+
     /// Returns the uploads whose last copies this deletes.
     pub fn write(&mut self, key: &str, value: Option<&Bytes>) -> Vec<Upload> {
         let mut old = self.by_record.remove(key).unwrap_or_default();

@@ -81,6 +81,10 @@ impl Documents {
         self.finals = self.all().filter_map(made_final).collect();
     }
 
+    pub(super) fn lose_after(&mut self, period: Period) {
+        self.finals.retain(|it| it.0 <= period);
+    }
+
     /// Judges a new document against the last final one before it, and all later ones against what it makes final.
     pub(super) fn judge_finality(&mut self, document: &Document, breaches: &mut Vec<Breach>) {
         let parent = made_final(document);

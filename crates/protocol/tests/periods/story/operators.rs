@@ -37,11 +37,6 @@ impl Story {
     /// Takes a host back to the newest document of its archive that isn't void.
     pub(super) fn heed_voidings(&mut self, host: usize) {
         let (network, documents) = (&self.world.net.network, &self.world.checker.documents);
-        // At its first start after a voiding, it may forget its journal.
-        let voidings = network.file().void.len();
-        if std::mem::replace(&mut self.cast[host].voidings, voidings) < voidings {
-            self.rebooted = self.world.time();
-        }
         if let Some(newest) = (self.hosts[host].newest()).filter(|it| network.is_void(it.period()))
         {
             let kept = (documents.chain(newest)).find(|it| !network.is_void(it.period()));

@@ -14,10 +14,6 @@ impl Story {
             return;
         }
         self.heed_voidings(host);
-        let floor = (StoragePlace::Journal, "floor".into());
-        if HONEST.contains(host) && !self.hosts[host].stored.contains_key(&floor) {
-            self.rebooted = self.time();
-        }
         let (own, part) = (&mut self.world.hosts[host], &self.cast[host]);
         let ahead_ms = part.skew_ms + (PERIOD * self.periods_ahead).as_millis() as u64;
         (own.signer, own.clock_ahead_ms) = (part.keys[0].clone(), ahead_ms as i64);
@@ -29,6 +25,11 @@ impl Story {
         (self.links.iter_mut()).for_each(|it| it.set(host, false));
         // No fallback cache answers.
         self.give(host, Input::FallbacksChecked);
+        // It had no journal, or has just given up one with a void period's round in it.
+        let floor = (StoragePlace::Journal, "floor".into());
+        if HONEST.contains(host) && !self.hosts[host].stored.contains_key(&floor) {
+            self.rebooted = self.time();
+        }
     }
 
     pub fn give(&mut self, host: usize, input: Input) {
