@@ -19,13 +19,14 @@ use bytes::Bytes;
 
 use crate::pull::Token;
 use crate::seal::{Answer, QUESTION_BYTES, Question};
+use crate::wire::MAX_PROMISE;
 
 /// The length of a question's datagram, and the most of any. Any IPv6 path carries it whole.
 pub const DATAGRAM_BYTES: usize = 1216;
 /// The most parts in a reply. Their 18,240 bytes hold twelve usual periods' changes, and are a
 /// quarter more than one TCP connection sends before it first waits.
 pub const MAX_PARTS: u8 = 5;
-/// The longest line that a server offers a place in.
+/// The longest line that a refusal on a stream counts for. Clients of release 0.6 believe in no longer one.
 pub const MAX_LINE_WAIT: Duration = Duration::from_secs(30);
 /// The longest that a proved address waits without having [joined](Exchange::join) a line.
 pub const MAX_PROVED_WAIT: Duration = Duration::from_secs(2);
@@ -242,7 +243,8 @@ impl Exchange {
             return parts.map(|part| self.request(part).into()).collect();
         }
         let mask = parts.fold(0, |mask, part| mask | 1 << part);
-        vec![[&[JOIN, mask][..], self.question.bytes(), &self.token].concat()]
+        let (question, longest_s) = (self.question.bytes(), MAX_PROMISE.as_secs() as u8);
+        vec![[&[JOIN, mask][..], question, &self.token, &[longest_s]].concat()]
     }
 
     /// The datagram that asks for a [`call`] once the question has another answer than "nothing newer".
@@ -291,10 +293,10 @@ impl Exchange {
             (OFFER, _, &[high, low, ref token @ ..]) if token.len() == self.token.len() => {
                 self.token.copy_from_slice(token);
                 self.has_line = true;
-                let wait = wait(high, low).min(MAX_LINE_WAIT);
+                let wait = wait(high, low).min(MAX_PROMISE);
                 Progress::Offered { wait, knock }
             }
-            (PLACED, 0, &[high, low]) => Progress::Placed(wait(high, low).min(MAX_LINE_WAIT)),
+            (PLACED, 0, &[high, low]) => Progress::Placed(wait(high, low).min(MAX_PROMISE)),
             (CALL, 0, token) => token.try_into().map_or(Progress::Ignored, Progress::Called),
             (UNREADABLE, 0, []) => Progress::Unreadable,
             (FRAGMENT, 0, [place, edition, bytes @ ..]) => {
@@ -357,6 +359,8 @@ pub enum Incoming<'a> {
         parts: u8,
         /// What may prove its address.
         token: Token,
+        /// Its client takes any longer wait for this long.
+        longest_wait: Duration,
     },
     /// Asks for a [`call`].
     Watch {
@@ -390,11 +394,13 @@ impl<'a> Incoming<'a> {
             }
             ([JOIN, parts, rest @ ..], _) if parts >> MAX_PARTS == 0 => {
                 let (question, rest) = rest.split_first_chunk()?;
-                let (parts, token) = (*parts, *rest.first_chunk()?);
+                let (token, rest) = rest.split_first_chunk()?;
+                let longest_wait = rest.first().map(|it| Duration::from_secs((*it).into()));
                 Some(Self::Join {
                     question,
-                    parts,
-                    token,
+                    parts: *parts,
+                    token: *token,
+                    longest_wait: longest_wait.unwrap_or(MAX_LINE_WAIT),
                 })
             }
             ([WATCH, rest @ ..], _) => {

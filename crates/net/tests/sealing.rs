@@ -164,7 +164,7 @@ fn a_refusal_gives_a_token_that_later_requests_carry() {
     let mut exchange = Exchange::new(question);
     // No server can keep a client waiting for longer than an honest one would.
     let longest = Progress::Offered {
-        wait: datagram::MAX_LINE_WAIT,
+        wait: lanternway_net::wire::MAX_PROMISE,
         knock: 0,
     };
     assert_eq!(exchange.handle(&refusal), longest);

@@ -161,10 +161,69 @@ fn refusals_make_no_crowd_of_a_few_false_lines() {
 }
 
 #[test]
-#[should_panic(expected = "the liars held the client")]
-#[ignore = "long"]
 fn false_places_beside_many_refusals_hold_no_client_for_long() {
     let took = longest([LIAR; 4], &[vec![Busy; 7], vec![Honest]].concat());
     // Twice what they cost a client that never pauses.
     assert!(took < 20 * SECOND, "the liars held the client: {took:?}");
+}
+
+#[test]
+fn false_places_at_some_fallbacks_hold_a_new_client_no_longer_than_refusals_at_all() {
+    // Release 0.6 takes 14 s beside five liars. If all eight lie, one must first break its promise.
+    for (liars, most_s) in [(1, 24), (2, 24), (4, 24), (5, 14), (7, 24), (8, 45)] {
+        let fallbacks = [vec![LIAR; liars], vec![Busy; 8 - liars]].concat();
+        for seed in 0..10 {
+            let mut net = Net::without_guards(&fallbacks);
+            (net.listed, net.fallbacks) = (Vec::new(), (0..8).collect());
+            net.authorities = Some(Honest);
+            let run = net.cold(seed);
+            assert_eq!(run.report.outcome, Outcome::Current);
+            assert!(run.took < most_s * SECOND, "{liars}: {:?}", run.took);
+        }
+    }
+}
+
+#[test]
+fn places_that_the_path_forges_at_every_server_only_delay_the_list() {
+    for forged in [0, 1, 3, 30, 60].map(|it| ForgedLine(it * SECOND)) {
+        for fallbacks in [1, 8] {
+            let took = longest([forged; 4], &vec![forged; fallbacks]);
+            assert!(took < 37 * SECOND, "{forged:?}: {took:?}");
+        }
+        let alone = Net::of(&[forged]).cold(0);
+        assert_eq!(alone.report.outcome, Outcome::Current, "{forged:?}");
+    }
+}
+
+#[test]
+fn a_lagging_witness_lets_no_forged_word_stand() {
+    for forged in [ForgedBusy, ForgedLine(SECOND), ForgedLine(30 * SECOND)] {
+        for lagging in 1..=3 {
+            let fallbacks = [vec![Frozen(99); lagging], vec![forged; 3]].concat();
+            longest([Busy, Busy, forged, forged], &fallbacks);
+        }
+    }
+}
+
+#[test]
+fn a_client_that_waits_for_the_authorities_goes_back_to_its_caches() {
+    for (guard, authorities) in [
+        (Silent, FalselyLined(60 * SECOND)),
+        (Silent, Swamped),
+        (Crowded, FalselyLined(60 * SECOND)),
+    ] {
+        let mut net = net([guard, LIAR, Silent, Silent], &[LIAR]);
+        net.authorities = Some(authorities);
+        net.change = Some((15 * SECOND, 0, Honest));
+        let run = net.warm(0);
+        assert_eq!(run.report.outcome, Outcome::Current, "{guard:?}");
+        assert!(run.took < 60 * SECOND, "{guard:?}: {:?}", run.took);
+    }
+}
+
+#[test]
+fn a_reply_that_comes_long_after_its_turn_is_still_taken() {
+    let run = net([Slipping(20 * SECOND), LIAR, LIAR, LIAR], &[LIAR]).warm(0);
+    assert_eq!(run.report.way, Some(Way::Datagram));
+    assert!(run.took < 21 * SECOND, "{:?}", run.took);
 }

@@ -96,7 +96,9 @@ async fn sealed<'a>(
     let was_refused = &outbox.mailbox.stream_was_refused;
     // So it does at a server that has called, since that calls no more than it can soon serve.
     let is_called = (watches.and_then(|it| it.take_call(&route.server.endpoint))).is_some();
-    let request = post(&question, is_called || was_refused.load(Relaxed));
+    // And a handshake that has come late may have won a crowded server's lot, which is seldom won twice.
+    let is_late = outbox.mailbox.now() > route.policy.patience;
+    let request = post(&question, is_called || is_late || was_refused.load(Relaxed));
     // Even if ranges may follow. The path would otherwise see that a question names no period.
     sealed.send_last(request);
     let reply = sealed.head().await?;

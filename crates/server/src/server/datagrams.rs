@@ -148,11 +148,16 @@ impl<'a> Datagrams<'a> {
         incoming: Incoming<'_>,
         datagram_bytes: usize,
     ) -> Option<impl Future<Output = ()> + use<'_, 'a>> {
+        let longest_wait = match incoming {
+            Incoming::Join { longest_wait, .. } => longest_wait,
+            _ => datagram::MAX_PROVED_WAIT,
+        };
         let (&question, parts, token, kind, spare_bytes) = match incoming {
             Incoming::Join {
                 question,
                 parts,
                 token,
+                ..
             } => (question, parts, Some(token), Kind::Join, 0),
             Incoming::Question {
                 question,
@@ -180,6 +185,7 @@ impl<'a> Datagrams<'a> {
             parts,
             kind,
             spare_bytes,
+            longest_wait,
             earned_bytes: match kind {
                 Kind::Join => usize::MAX,
                 _ => datagram::AMPLIFICATION * datagram_bytes,

@@ -45,6 +45,13 @@ fn join(exchange: &Exchange) -> Vec<u8> {
     exchange.join([0]).concat()
 }
 
+/// As release 0.6 sends it, which names no longest wait.
+fn old_join(exchange: &Exchange) -> Vec<u8> {
+    let mut datagram = join(exchange);
+    datagram.pop();
+    datagram
+}
+
 fn padded(exchange: &Exchange) -> Vec<u8> {
     exchange.request(0).into()
 }
@@ -213,7 +220,7 @@ async fn a_join_with_a_bad_token_draws_only_an_offer() {
     crowd.send(&one, knock).await;
     let spoilt = |exchange: &Exchange| {
         let mut datagram = join(exchange);
-        *datagram.last_mut().unwrap() ^= 1;
+        datagram[2 + QUESTION_BYTES] ^= 1;
         datagram
     };
     crowd.send(&one, spoilt).await;
@@ -243,7 +250,15 @@ async fn a_repair_passes_the_line_even_seconds_after_its_reply() {
 #[tokio::test(start_paused = true)]
 #[ignore = "long"]
 async fn the_line_ends_at_a_minute_and_a_place_lapses_once_its_client_would_have_left() {
-    for short in [Short::Link, Short::Processor] {
+    for (short, is_old) in [
+        (Short::Link, true),
+        (Short::Processor, true),
+        (Short::Link, false),
+    ] {
+        let (join, seconds): (fn(&Exchange) -> _, _) = match is_old {
+            true => (old_join, 35..41),
+            false => (join, 54..71),
+        };
         let (mut crowd, clients) = (Crowd::new(short).await, strangers(0..58_000));
         crowd.get_offers(&clients).await;
         for some in clients.chunks(30) {
@@ -263,7 +278,7 @@ async fn the_line_ends_at_a_minute_and_a_place_lapses_once_its_client_would_have
         assert!(matches!(crowd.last(late[0]), Progress::Offered { .. }));
         let last = waiting.iter().filter_map(|it| crowd.served_at(*it)).max();
         let served_for = last.unwrap() - joined;
-        assert!((35..41).contains(&served_for.as_secs()), "{served_for:?}");
+        assert!(seconds.contains(&served_for.as_secs()), "{served_for:?}");
         let line = served_for * waiting.len() as u32 / crowd.served(&waiting) as u32;
         let ratio = line.div_duration_f64(MAX_PROMISE);
         // Confirmations take no time here, which flatters the processor while many are sent.

@@ -22,6 +22,8 @@ pub enum Conduct {
     Lined(Duration),
     /// The same, but never answers.
     FalselyLined(Duration),
+    /// Offers a line of a second, and answers after this long. Its other words are lost.
+    Slipping(Duration),
     /// Has nothing after this period.
     Frozen(u64),
     Corrupt,
@@ -64,6 +66,8 @@ pub enum Conduct {
     StreamsOnly,
     /// Honest, but the path answers every datagram with a forged refusal.
     ForgedBusy,
+    /// Honest, but the path answers every datagram with a forged offer or place, of this wait.
+    ForgedLine(Duration),
     /// Honest, but the path drops datagrams, and cuts every stream after one block and a bit.
     Cut,
     /// A stock web server: no outline, no ranges, no word of the period.

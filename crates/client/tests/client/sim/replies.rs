@@ -24,7 +24,7 @@ impl Wire<'_> {
             !matches!(
                 conduct,
                 Conduct::Silent | Conduct::Swamped | Conduct::FalselyLined(_)
-            )
+            ) && (by_datagram || !matches!(conduct, Conduct::Slipping(_)))
         }) else {
             return;
         };

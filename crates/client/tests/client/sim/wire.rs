@@ -173,9 +173,13 @@ impl<'a> Wire<'a> {
             Some(Conduct::Silent) if knocks => return,
             Some(Conduct::Deferring) => Event::Queue(Duration::from_secs(60)),
             Some(Conduct::ForgedBusy) => Event::Answer(Answer::Busy(Vec::new())),
-            Some(Conduct::Lined(wait) | Conduct::FalselyLined(wait)) => {
-                Event::Offered { wait, round_trip }
-            }
+            Some(
+                Conduct::Lined(wait) | Conduct::FalselyLined(wait) | Conduct::ForgedLine(wait),
+            ) => Event::Offered { wait, round_trip },
+            Some(Conduct::Slipping(_)) => Event::Offered {
+                wait: Duration::from_secs(1),
+                round_trip,
+            },
             Some(conduct) if knocks && conduct != Conduct::Busy => Event::Offered {
                 wait: Duration::ZERO,
                 round_trip,
@@ -190,11 +194,19 @@ impl<'a> Wire<'a> {
             self.now + self.net.round_trip,
             self.conduct(self.links[&id].0),
         );
-        if let Some(Conduct::Lined(wait) | Conduct::FalselyLined(wait)) = conduct {
+        if let Some(
+            Conduct::Lined(wait) | Conduct::FalselyLined(wait) | Conduct::ForgedLine(wait),
+        ) = conduct
+        {
             self.tell(at, id, Event::Queue(wait));
             at += wait;
+        } else if let Some(Conduct::Slipping(wait)) = conduct {
+            at += wait;
         }
-        if !matches!(conduct, Some(Conduct::FalselyLined(_))) {
+        if !matches!(
+            conduct,
+            Some(Conduct::FalselyLined(_) | Conduct::ForgedLine(_))
+        ) {
             self.answer(id, Request::Sealed(self.named[&id]), true, at);
         }
     }

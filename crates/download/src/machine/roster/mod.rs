@@ -291,6 +291,7 @@ impl<'a> Roster<'a> {
             is_guard,
             had_line: false,
             puts_off: false,
+            has_offered_place: false,
             told_long_line: false,
             streamed_at: Duration::ZERO,
             has_erred: false,

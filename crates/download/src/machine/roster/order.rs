@@ -6,6 +6,7 @@ use std::time::Duration;
 use lanternway_format::Period;
 use lanternway_net::Endpoint;
 
+use super::crowd::MAX_PAUSE;
 use super::{AUTHORITY_WITNESSES, DENIALS_AFTER_A_CALL, Roster, Source, SourceId, SourceState};
 use crate::Witnesses;
 use crate::caches::FALLBACKS_ENOUGH;
@@ -187,8 +188,11 @@ impl Roster<'_> {
         }
         let dead = self.asked(|it| it.is_fallback() && is_dead(it));
         let has_fallbacks_enough = self.has_fallbacks_enough(dead);
-        let is_overloaded =
-            self.retries < MAX_RETRIES && self.asked(|it| it.is_fallback() && it.has_refused()) > 0;
+        // Each fallback's line draws the retries out, and may be false.
+        let is_overloaded = self.retries < MAX_RETRIES
+            && (self.last_sought < MAX_PAUSE
+                || self.count(|it| it.told_long_line && !it.is_guard) == 0)
+            && self.asked(|it| it.is_fallback() && it.has_refused()) > 0;
         let has_authorities_enough = match is_denied {
             true => self.asked(|it| it.is_authority() && !is_dead(it)) >= AUTHORITY_DENIALS,
             false => self.asked(|it| it.is_authority() && it.is_busy()) >= AUTHORITY_WITNESSES,
@@ -239,10 +243,35 @@ impl Roster<'_> {
             false => MAX_RETRIES,
         };
         // Or the retries could all go to true refusals, and a forger of the rest would keep the list away.
-        let is_allowed = |it: &Source| self.retries < most || !is_witnessed && it.is_owed_stream();
+        let is_owed = |it: &Source| it.is_owed_stream() && it.was_refused_by_datagram;
+        let is_allowed = |it: &Source| self.retries < most || !is_witnessed && is_owed(it);
         let id = self.least_recent(|it| it.has_refused() && is_allowed(it))?;
         self.retries += 1;
         Some(id)
+    }
+
+    /// The next source that has come to nothing, and has spoken only by datagram.
+    pub fn next_to_stream(&mut self, now: Duration) -> Option<SourceId> {
+        let is_spent = |it: &Source| it.may_be_swamped() || it.state == SourceState::Late;
+        let id = self.least_recent(|it| it.is_owed_stream() && is_spent(it))?;
+        Some(self.mark_asked(id, now))
+    }
+
+    /// The next cache that may have room by now, unless it `is_known` to have none.
+    pub fn next_to_go_back_to(
+        &mut self,
+        is_known: impl Fn(SourceId) -> bool,
+        now: Duration,
+    ) -> Option<SourceId> {
+        let may_have_room = |id: &SourceId| {
+            let it = &self[*id];
+            // Refusals have their retries first.
+            (it.may_be_swamped()
+                && (!it.has_refused() || self.retries >= MAX_RETRIES && self.long_lines() > 0))
+                && (it.was_asked() && !it.is_authority() && !is_known(*id))
+        };
+        let id = (self.ids().filter(may_have_room)).min_by_key(|it| self[*it].asked_at)?;
+        Some(self.mark_asked(id, now))
     }
 
     fn least_recent(&self, allowed: impl Fn(&Source) -> bool) -> Option<SourceId> {

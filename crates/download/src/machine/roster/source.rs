@@ -13,8 +13,10 @@ pub(in crate::machine) struct Source {
     pub is_guard: bool,
     /// Whether it has ever told of a line. That is no failure, so it counts towards [`MAX_SEEN_BY`].
     pub had_line: bool,
-    /// Whether its last word was a refusal, or a long line that it has not been seen to break.
+    /// Whether its last word was a refusal or a long line.
     pub puts_off: bool,
+    /// Whether a datagram has offered a place in its name, however short the line.
+    pub has_offered_place: bool,
     /// Whether it has told of a long line, in an offer or in a refusal.
     pub told_long_line: bool,
     /// When it was last asked on a stream.
@@ -29,7 +31,7 @@ pub(in crate::machine) struct Source {
     pub lacks_maps: bool,
     /// Whether it has been refused by datagram.
     pub was_refused_by_datagram: bool,
-    /// Whether it has been asked again on a stream, after a refusal by datagram.
+    /// Whether it has been asked again on a stream, after either.
     pub was_streamed: bool,
     /// Whether it lacked the list, and has been asked again. Its denial stands until it offers one.
     pub(super) is_polled_again: bool,
@@ -115,9 +117,14 @@ impl Source {
         self.state == SourceState::Busy
     }
 
-    /// Whether its refusal may be the path's forgery, which only a stream would show.
+    /// Whether it has come to nothing, in no other way than a server in a crowd may.
+    pub fn may_be_swamped(&self) -> bool {
+        self.is_busy() || self.has_failed() && !self.has_erred
+    }
+
+    /// Whether all that it has said may be the path's forgery, which only a stream would show.
     pub fn is_owed_stream(&self) -> bool {
-        self.was_refused_by_datagram && !self.was_streamed
+        (self.was_refused_by_datagram || self.has_offered_place) && !self.was_streamed
     }
 
     pub fn is_fallback(&self) -> bool {

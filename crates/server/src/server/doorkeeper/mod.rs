@@ -5,7 +5,8 @@
 //! connections may take a small part of the server, and the rest are dropped by lot.
 //!
 //! - **Only a long line counts.** A connection is noted only if its own range would wait longer than a retry takes.
-//! - **That part grows with the streams' share of the answers,** so the door is wide for a crowd without datagrams.
+//! - **That part grows with the streams' share of the answers,** so the door is wider for a crowd without datagrams.
+//!   It shrinks as the line grows, since more connections then bring no more answers.
 //! - **A range that opens many draws its own lots,** so a flood lowers nobody else's odds.
 //!
 //! See `journal/speed/a-door-that-drops-handshakes.md`.
@@ -83,7 +84,7 @@ impl Doorkeeper {
                 streams: streams - before[0],
                 datagrams: datagrams - before[1],
                 connection: self.uplink.time_for_connection(),
-                is_common_long: self.uplink.common_wait() >= RETRY,
+                common_wait: self.uplink.common_wait(),
             };
             let odds = self.step(load);
             if odds != told {

@@ -13,6 +13,11 @@ pub(super) const STEP: Duration = Duration::from_millis(200);
 /// The part of the server that connections may take where all answers go by datagram. Where none do they may take all,
 /// since a refusal then calms a client and silence doesn't.
 const LEAST_SHARE: f64 = 0.04;
+/// That whole part is divided by the seconds in the line, which has work enough for so long. It never falls below this,
+/// which lets in as many as the link can serve.
+const LEAST_CEILING: f64 = 0.2;
+/// Beside a long line, odds take this part of it to double.
+const DOUBLING_SHARE: f64 = 0.25;
 /// The door is never shut.
 const LEAST_ODDS: f64 = 1.0 / 64.0;
 /// Fewer connections from one range may be chance.
@@ -36,8 +41,8 @@ pub(super) struct Load {
     pub(super) datagrams: u64,
     /// How long a connection that is refused takes it.
     pub(super) connection: Duration,
-    /// Whether those who are within their shares wait for longer than a [`RETRY`].
-    pub(super) is_common_long: bool,
+    /// How long those wait who are within their shares.
+    pub(super) common_wait: Duration,
 }
 
 /// The connections that have lately come beside a long line.
@@ -91,21 +96,22 @@ impl Ledger {
         while (self.notes.pop_front_if(|it| it.at + RETRY < now)).is_some() {}
         while (self.loads.pop_front_if(|it| it.0 + RETRY < now)).is_some() {}
         self.loads.push_back((now, load));
-        let allowed = self.share() * RETRY.div_duration_f64(load.connection);
+        let allowed = self.share(load) * RETRY.div_duration_f64(load.connection);
         let (mut apart, mut others) = (Vec::new(), Vec::from_iter(&self.notes));
         for width in [Width::Host, Width::Narrow, Width::Wide] {
             apart.extend(self.set_apart(&mut others, width, allowed));
         }
         // A flood whose own line is long is no reason to keep others waiting.
-        others.retain(|_| load.is_common_long);
+        others.retain(|_| load.common_wait >= RETRY);
         let part = allowed / apart.len() as f64;
         let ranges = apart.into_iter().map(|(range, notes)| {
             let before = self.odds.of(range.span().0);
-            (range, next_odds(before, &notes, part))
+            (range, next_odds(before, &notes, part, RETRY))
         });
+        let doubling = RETRY.max(load.common_wait.mul_f64(DOUBLING_SHARE));
         let odds = Odds {
             ranges: ranges.filter(|(_, odds)| *odds < 1.0).collect(),
-            others: next_odds(self.odds.others, &others, allowed),
+            others: next_odds(self.odds.others, &others, allowed, doubling),
         };
         self.odds = odds;
         &self.odds
@@ -113,11 +119,12 @@ impl Ledger {
 
     /// Streams' part of the answers says both how much of the server is their due, and how likely a connection is to
     /// be needed, so it counts twice. Promises don't count, since clients in a crowd leave most.
-    fn share(&self) -> f64 {
+    fn share(&self, load: Load) -> f64 {
         let sum = |count: fn(&Load) -> u64| self.loads.iter().map(|it| count(&it.1)).sum::<u64>();
         let (streams, datagrams) = (sum(|it| it.streams), sum(|it| it.datagrams));
         let part = 1.0 - datagrams as f64 / (streams + datagrams).max(1) as f64;
-        LEAST_SHARE + (1.0 - LEAST_SHARE) * part * part
+        let ceiling = (RETRY.div_duration_f64(load.common_wait)).clamp(LEAST_CEILING, 1.0);
+        LEAST_SHARE + (ceiling - LEAST_SHARE) * part * part
     }
 
     /// Takes out the notes of the ranges that have their own odds, or that alone try for more than all that is `allowed`.
@@ -150,10 +157,10 @@ impl Ledger {
     }
 }
 
-/// Odds only double with each retry. A flood of handshakes can fill the inbound link so that none is completed, and
+/// Odds only double in this time. A flood of handshakes can fill the inbound link so that none is completed, and
 /// that must not pass for calm.
-fn next_odds(before: f64, notes: &[&Note], allowed: f64) -> f64 {
-    let highest = before * STEP.div_duration_f64(RETRY).exp2();
+fn next_odds(before: f64, notes: &[&Note], allowed: f64, doubling: Duration) -> f64 {
+    let highest = before * STEP.div_duration_f64(doubling).exp2();
     let fair = allowed / tries(notes).max(allowed);
     fair.min(highest).max(LEAST_ODDS)
 }
@@ -172,7 +179,7 @@ mod tests {
         streams: 0,
         datagrams: 75,
         connection: Duration::from_micros(400),
-        is_common_long: true,
+        common_wait: RETRY,
     };
 
     /// So many tries in each step, and the address of each that gets in, by its number.
@@ -226,6 +233,23 @@ mod tests {
     }
 
     #[test]
+    fn beside_a_long_line_the_door_is_narrow_even_for_streams_alone_and_widens_slowly() {
+        let load = |seconds| Load {
+            streams: 9,
+            datagrams: 0,
+            common_wait: RETRY * seconds,
+            ..CROWDED
+        };
+        for (seconds, odds) in [(1, 0.5), (2, 0.25), (20, 0.1)] {
+            let ledger = after_ten_seconds(&[crowd(1000)], load(seconds));
+            assert_odds(&ledger, STRANGER, odds);
+        }
+        let mut ledger = after_ten_seconds(&[crowd(1000)], load(20));
+        (56..81).for_each(|step| _ = ledger.step(STEP * step, load(20)));
+        assert_odds(&ledger, STRANGER, 0.2);
+    }
+
+    #[test]
     fn a_flood_lowers_the_odds_of_neither_its_neighbours_nor_the_crowd() {
         let ledger = after_ten_seconds(&[(1000, |_| [9, 9, 9, 9]), crowd(40)], CROWDED);
         assert_odds(&ledger, [9, 9, 9, 9], 0.02);
@@ -239,7 +263,7 @@ mod tests {
     #[test]
     fn a_flood_from_any_number_of_ranges_keeps_nobody_else_out_while_the_common_line_is_short() {
         let load = Load {
-            is_common_long: false,
+            common_wait: Duration::ZERO,
             ..CROWDED
         };
         let ledger = after_ten_seconds(&[(1000, |it| [9, it as u8, 0, 9])], load);

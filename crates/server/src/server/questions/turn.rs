@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt as _;
-use lanternway_net::datagram::{self, MAX_LINE_WAIT, MAX_PARTS, PART_BYTES};
+use lanternway_net::datagram::{self, MAX_PARTS, PART_BYTES};
 use lanternway_net::seal::Opened;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -63,7 +63,7 @@ impl Questions<'_> {
         transfer.ticket.opens_question = known.is_none();
         let guessed_bytes = self.state().usual_bytes[request.parts.count_ones() as usize].bytes;
         let ticket = transfer.ticket;
-        let lapses = Instant::now() + ticket.expected_wait.min(MAX_LINE_WAIT) + MAX_OVERDUE;
+        let lapses = Instant::now() + ticket.expected_wait.min(request.longest_wait) + MAX_OVERDUE;
         tokio::select! {
             biased;
             _ = transfer.turn(guessed_bytes) => {}

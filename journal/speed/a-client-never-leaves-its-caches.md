@@ -1,0 +1,1 @@
+# A client never leaves its caches
