@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::sim::Conduct::*;
+use crate::sim::Conduct::{self, *};
 use crate::sim::{AUTHORITY, Comparer, LARGE_BASE, Net, Request, WANTED, by_both_carriers, update};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -420,6 +420,33 @@ fn caches_that_all_trickle_add_up_and_show_a_new_client_to_no_authority() {
         assert!(run.seen_by.len() <= MAX_SEEN_BY, "{case}");
         assert!(!run.seen_by.contains(&AUTHORITY), "{case}");
     }
+}
+
+/// A first download among 12 caches and 30 fallbacks, and how many servers see it.
+fn cold_among_many(conduct: Conduct, downlink: u32, datagrams: bool) -> usize {
+    let mut net = Net::without_guards(&[conduct; 42]);
+    (net.fallbacks, net.policy.datagrams) = (net.listed.split_off(12), datagrams);
+    (net.authorities, net.downlink) = (Some(Honest), downlink);
+    let run = net.cold(0);
+    assert_eq!(run.report.outcome, Outcome::Current);
+    let authorities =
+        (run.requests.iter()).filter(|it| it.1 == AUTHORITY && !matches!(it.2, Request::Range(_)));
+    run.seen_by.iter().filter(|it| **it != AUTHORITY).count() + authorities.count()
+}
+
+#[test]
+fn three_authorities_end_the_search_on_a_link_that_needs_minutes() {
+    for (downlink, datagrams) in [(4000, true), (4000, false), (10_000, true), (10_000, false)] {
+        let seen_by = cold_among_many(Honest, downlink, datagrams);
+        assert!(seen_by <= MAX_SEEN_BY + 3, "{downlink}: {seen_by}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "too many saw it")]
+fn caches_that_all_trickle_at_two_kilobytes_show_a_new_client_to_twelve_servers() {
+    let seen_by = cold_among_many(Trickling(2000), u32::MAX, true);
+    assert!(seen_by <= MAX_SEEN_BY, "too many saw it: {seen_by}");
 }
 
 #[test]

@@ -34,6 +34,14 @@ fn stopped_after(time_limit: Duration, conducts: &[Conduct]) -> Net {
 }
 
 #[test]
+fn a_snapshot_stands_in_for_a_delta_that_is_cut_at_a_server_without_a_key() {
+    let mut net = Net::of(&[Cut]);
+    net.keyed = false;
+    let run = net.download(Some(LARGE_BASE), 0);
+    assert_eq!(run.report.outcome, Outcome::Current);
+}
+
+#[test]
 fn a_path_that_carries_one_block_a_connection_finishes_with_no_block_twice() {
     for conduct in [Cut] {
         for (held, bytes) in [(None, SNAPSHOT_BYTES), (Some(LARGE_BASE), 130_000)] {

@@ -161,7 +161,7 @@ impl<'a> Session<'a> {
         let is_trusted = self.roster.guide(source).is_none() && !asked.uses_other_key;
         let base = job
             .base
-            .filter(|base| is_trusted && !asked.lacks_maps && !is_exposed(*base));
+            .filter(|base| is_trusted && !asked.gives_no_delta && !is_exposed(*base));
         base.unwrap_or_default().0
     }
 

@@ -261,13 +261,13 @@ pub fn update(held: u64, period: u64) -> Bytes {
         .collect()
 }
 
-/// Accepts the updates from this period.
+/// Accepts the deltas from this period, and snapshots.
 pub struct Comparer(pub u64);
 
 impl Receiver for Comparer {
     fn check(&mut self, bytes: &Bytes, _: usize) -> Result<Period, Rejection> {
         let period = u16::from_be_bytes(*bytes.first_chunk().ok_or("empty")?).into();
-        let is_true = *bytes == update(self.0, period);
+        let is_true = *bytes == update(self.0, period) || *bytes == update(0, period);
         is_true
             .then_some(Period(period))
             .ok_or("wrong bytes".into())

@@ -27,8 +27,10 @@ pub(in crate::machine) struct Source {
     pub sealed_a_lie: bool,
     /// Whether it has failed to read its key, and is asked under the network file's or one that it introduced.
     pub uses_other_key: bool,
-    /// Whether it has sent a list's delta for a map's. Only its snapshot is then of use.
-    pub lacks_maps: bool,
+    /// Whether only its snapshot is of use, as when it has sent a list's delta for a map's.
+    pub gives_no_delta: bool,
+    /// Whether its delta, which had no blocks, has broken off.
+    pub broke_delta_off: bool,
     /// Whether it has been refused by datagram.
     pub was_refused_by_datagram: bool,
     /// Whether it has been asked again on a stream, after either.
