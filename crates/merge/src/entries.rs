@@ -140,7 +140,7 @@ pub(crate) fn merge<'a>(
     let dropped: Vec<_> = dropped.collect();
     body.entries = entries;
     if version >= Version::V5 {
-        body.add_sanctioned(&hits::of_unlisted(old, body, &dropped));
+        body.add_sanctioned(&hits::of_unlisted(version, old, body, &dropped));
     }
 }
 

@@ -12,6 +12,9 @@ use crate::{
     opinion::{self, SANCTIONS},
 };
 
+/// From version 8 on. The other lines of an annex must fit beside them, and 32 seats can need over two hundred.
+const MAX_RECORDS: usize = 3800;
+
 /// The hit to record of the parent's entry at this index. It takes more votes than there can be liars, so
 /// those can't tie a relay to its address, and nor can the loss of `Valid` on a crowded one.
 pub(crate) fn voted(
@@ -106,7 +109,12 @@ impl Arrivals {
 }
 
 /// The records of unlisted identities in `body`: the parent's, and those of the entries just `dropped`.
-pub(crate) fn of_unlisted(old: &Body, body: &Body, dropped: &[Entry]) -> Vec<Sanctioned> {
+pub(crate) fn of_unlisted(
+    version: Version,
+    old: &Body,
+    body: &Body,
+    dropped: &[Entry],
+) -> Vec<Sanctioned> {
     // One that was only named returns at age 0, as a new identity could. So it takes no room from the sanctioned.
     let sanctioned = (dropped.iter()).filter(|it| !opinion::sanctions(it.flags).is_empty());
     let added = sanctioned.map(|entry| Sanctioned {
@@ -124,6 +132,9 @@ pub(crate) fn of_unlisted(old: &Body, body: &Body, dropped: &[Entry]) -> Vec<San
     // Those stay that had served longest before their first hit, and among equals those already here. A key
     // that is made in a named range or family is hit at once, so no number of those pushes out another.
     records.sort_by_key(|record| Reverse(record.hits[0].age));
-    records.truncate(Sanctioned::MAX);
+    records.truncate(match version >= Version::V8 {
+        true => MAX_RECORDS,
+        false => Sanctioned::MAX,
+    });
     records
 }

@@ -102,6 +102,27 @@ fn a_full_record_gives_way_only_to_a_relay_that_had_served_longer_when_it_was_hi
 }
 
 #[test]
+fn the_records_leave_the_largest_committee_its_lines_of_the_annex() {
+    use lanternway_format::{Committee, limits::MAX_OTHER_LINES, revision::MAX_LEADING_VOIDINGS};
+
+    let record = |relay| Sanctioned {
+        id: testing::entry(relay).id(),
+        flags: Flags::empty(),
+        hits: vec![hit(0, 9)],
+    };
+    let records = Vec::from_iter((1..=Sanctioned::MAX as u32).map(record));
+    // Two keys, a share and at most an opening for each seat, the log's nodes, `left-since` and the last map.
+    let others = 4 * Committee::MAX_MEMBERS + 64 + MAX_LEADING_VOIDINGS + 2;
+    for (version, fits) in [(Version::V7, false), (Version::NEWEST, true)] {
+        let mut world = World::new([rejected(0)]);
+        world.edit(|body| body.add_sanctioned(&records));
+        world.vote_hit(version, 0);
+        let kept = world.parent.unverified_body().all_sanctioned().count();
+        assert_eq!(kept + others <= MAX_OTHER_LINES, fits);
+    }
+}
+
+#[test]
 fn the_longest_hit_has_the_bytes_that_are_counted_for_it() {
     let mut entry = rejected(0);
     entry.profile.family = Some(entry.profile.identity);
