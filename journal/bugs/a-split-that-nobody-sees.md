@@ -28,3 +28,9 @@ A model suggested that the client compare its old list with a piece of the log o
 Caches keep no log, so each of these shows every returning client to an authority, for a fault that takes three liars. None was kept.
 
 My first argument was too strong. The guard has just read the period held in the sealed question, so a second sealed question would show it nothing new, and a proof has a few hundred bytes. But the guard would have to keep the log, or pass the question to an authority. That is a new request for caches and authorities, which the guard that planted the twin could decline as an old release does. It wasn't built.
+
+## A twin that a delta fits
+
+A tester, a model, found that a short absence can do. If the twin differs only in lines that a delta replaces whole, such as the random value, the honest delta fits it. A client that skips the next list sees no `parent` line either. Mirrors aren't affected, by reading, since their deltas go through each list.
+
+The client has nothing to compare: a delta names only its base's period, and the later list's log can't be checked without the lists between. A server could add its base's digest to the sealed answer, and a mismatch could then count as a delta that doesn't fit. That changes the answer's format, and hasn't been tried. `a_victim_learns_of_a_twin_that_differs_only_in_lines_which_a_delta_replaces` is expected to fail.

@@ -6,5 +6,8 @@
 |---|---|---|---|
 | A client of mirrors had seen a list of the future expire. With the new network file, it refused every true list until that period | The stored note of an expiry bars all earlier lists, and outlived the void one | A note of a void period is dropped | `the_expiry_of_a_void_list_bars_no_true_one` |
 | A list that the client had given up stayed in `--out` | Only its expiry removed the file, and that was far ahead | A list that was given up counts as expired while it is of the far future | `a_list_that_is_given_up_counts_as_expired` |
+| One list of next year ended the time of all path guards, and the voiding didn't bring them back | Only lists dated them | Against a list far ahead of it, the machine's clock keeps a guard that is listed and whose id is known | `a_list_of_next_year_costs_a_client_with_a_right_clock_no_guard` |
+
+Going by the machine's clock alone would leave a device that always boots in the past with guards that have left, and with addresses that strangers have taken. Now such a device keeps its listed guards for longer, if its clock lies within their lifetime. Spares that a client of maps has never contacted are still replaced, which shows nobody anything. So are directory guards, since the doubt shows the client to its witnesses anyway.
 
 The first came with the note, after release 0.6. If `fetch` is killed between giving a list up and removing the file, the file stays until a true list comes.

@@ -31,6 +31,21 @@ impl Guard {
         }
     }
 
+    /// Whether its time is up. A list that wrong clocks signed far ahead must not end that, though the machine's clock
+    /// may be the wrong one. So that clock only keeps a guard that is still listed, and that no stranger can pass for.
+    fn is_over(&self, directory: &Directory) -> bool {
+        let (period, schedule) = (directory.period().0, directory.network.schedule());
+        let is_vouched_for = || {
+            let present = schedule.period_at(directory.clock.machine_time()).0;
+            let life = self.until.saturating_sub(2 * MIN_LIFETIME_PERIODS)..self.until;
+            life.contains(&present.saturating_add(1))
+                && period > present.saturating_add(u64::from(STALE_PERIODS) + 1)
+                && directory.pins.id_of(self.id).is_some()
+                && self.find(directory).is_some()
+        };
+        self.until <= period && !is_vouched_for()
+    }
+
     /// The entry that it is found as, and then its twins.
     fn entries<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = &'a LeanEntry> {
         let found = self.find(directory).into_iter();
@@ -73,7 +88,7 @@ impl PathGuards {
         let were_first: Vec<_> = self.usable(directory).take(FIRST_GUARDS).collect();
         // An alias without an address names nothing.
         let is_lost = |guard: &Guard| is_alias(guard.id) && guard.addresses.is_empty();
-        (self.0).retain(|guard| guard.until > period && !is_lost(guard));
+        (self.0).retain(|guard| !guard.is_over(directory) && !is_lost(guard));
         let usable: Vec<_> = self.usable(directory).collect();
         let moved_up = |relay| {
             let mut first = usable.iter().take(FIRST_GUARDS);

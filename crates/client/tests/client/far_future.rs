@@ -204,3 +204,31 @@ async fn the_list_that_was_asked_for_before_a_sleep_is_not_named_on_one_servers_
     let error = client.with_annex(&directory, None).await.unwrap_err();
     assert!(error.to_string().contains("none was asked"), "{error}");
 }
+
+#[test]
+fn a_list_of_next_year_costs_a_client_with_a_right_clock_no_guard() {
+    use lanternway_format::{Entry, Flags, testing::entry};
+
+    let (stage, folder) = (
+        crate::scripted::Stage::new(crate::scripted::HOUR, 0..0),
+        tempfile::tempdir().unwrap(),
+    );
+    let guard = |number| Entry {
+        flags: Flags::all() - Flags::BAD_EXIT,
+        ..entry(number)
+    };
+    let stored_after = |period: u64, clock_in: u64| {
+        let body = (stage.test).body(Period(period), None, (0..200).map(guard).collect());
+        let time = stage.top_of(clock_in);
+        let client = stage.client().clock(move || time).state_dir(folder.path());
+        client.holding(stage.test.sign(body)).build().unwrap();
+        // As a voiding does.
+        std::fs::remove_file(folder.path().join(format!("document-{period}"))).unwrap();
+        std::fs::read(folder.path().join("guard-addresses")).unwrap()
+    };
+    let before = stored_after(10_000, 10_000);
+    assert_eq!(stored_after(19_000, 10_000), before);
+    assert_eq!(stored_after(10_004, 10_004), before);
+    // A clock that is earlier than their drawing says nothing of their age.
+    assert_ne!(stored_after(19_000, 1), before);
+}

@@ -83,6 +83,25 @@ async fn a_victim_learns_of_a_split_that_the_servers_no_longer_keep() {
     assert_eq!(evidence(&client).len(), 1, "the split goes unseen");
 }
 
+/// A known issue: see journal/bugs/a-split-that-nobody-sees.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the split goes unseen")]
+async fn a_victim_learns_of_a_twin_that_differs_only_in_lines_which_a_delta_replaces() {
+    let stage = Stage::new(HOUR, FALLBACKS);
+    let [true_one, twin] = [1, 2].map(|value| {
+        let mut body = Body::clone(stage.list(98, &[], 0..30).body());
+        body.random.insert(Default::default()).value.0[0] = value;
+        stage.test.sign(body)
+    });
+    publish(
+        &stage,
+        &[&true_one, &child(&stage, &child(&stage, &true_one))],
+    );
+    let client = stage.client().holding(twin).build().unwrap();
+    assert_eq!(client.refresh().await.unwrap().via, Via::Delta);
+    assert_eq!(evidence(&client).len(), 1, "the split goes unseen");
+}
+
 /// Until the top, a request that names nothing is offered the twin. Whoever showed the client its list
 /// is its guard, and says that there is no later one.
 async fn assert_running_victim_switches_within(delay: std::time::Duration) {
