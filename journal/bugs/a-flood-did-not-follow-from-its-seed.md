@@ -7,3 +7,5 @@ The cause was that many requests waited for one snapshot on a `watch`, and Tokio
 Four runs then agreed to the byte, at 0.92 s.
 
 That makes the test repeatable, and the product no faster. Some other order of arrivals still takes just over a second.
+
+On seeds 1 to 8 the cold p99 is 0.85 to 1.07 s, and two miss the limit. Without the flood it is 0.79 to 0.90 s, so the miss is the flood's. It wasn't traced, and a test of seed 7 is expected to fail.

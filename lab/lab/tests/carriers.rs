@@ -56,6 +56,13 @@ fn a_cold_start_turns_to_streams_where_datagrams_are_throttled() {
             figure("max") < 4.0 && figure("bytes_a_client") < 600_000.0,
             "{cold}"
         );
+        // A mean could hide a client that fetches the list twice.
+        for seed in 1..=4 {
+            let seed = format!("run.seed = {seed}");
+            let alone = simulate(&line, &["clients.count = 1", "clients.cold = 1.0", &seed]);
+            let bytes = &alone["periods"][0]["waits"]["cold"]["bytes_a_client"];
+            assert!(bytes.as_f64().unwrap() < 600_000.0, "{seed}: {bytes}");
+        }
     }
 }
 
@@ -139,6 +146,23 @@ fn a_long_delta_comes_once_where_datagrams_are_blocked() {
     let read_bytes = warm["bytes_a_client"].as_f64().unwrap() * warm["count"].as_f64().unwrap();
     let waste = sent_bytes / read_bytes;
     assert!((1.0..1.25).contains(&waste), "{waste}");
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "bytes were asked for again")]
+fn a_list_comes_once_through_a_proxy_with_a_deep_buffer_that_slows_down() {
+    let line = "downlink = 500, delay_ms = 100, buffer_ms = 2000, answers_handshakes = true, \
+        change = { after_ms = 700, downlink = 20 }";
+    let settings = [
+        "clients.count = 8",
+        "clients.cold = 1.0",
+        "clients.datagrams_blocked = 1.0",
+    ];
+    let report = simulate(line, &settings);
+    let sent_bytes = report["link"]["bytes_by_line"]["it"].as_f64().unwrap();
+    let waste = sent_bytes / 8.0 / report["periods"][0]["snapshot_bytes"].as_f64().unwrap();
+    assert!(waste < 1.3, "bytes were asked for again: {waste}");
 }
 
 #[test]

@@ -267,6 +267,30 @@ fn a_herd_is_served_through_floods() {
 }
 
 #[test]
+#[should_panic(expected = "the flood slowed new clients")]
+#[ignore = "long"]
+fn a_flood_from_one_range_keeps_to_that_limit_in_another_order_of_arrivals() {
+    let flood = "kind = 'flood', caches = 'all', at = 'top-2s', varied = true, \
+        connections = 1000, requests_a_second = 300, datagrams_a_second = 100";
+    let cold = &simulate(&format!("{HERD}{}", fault(flood)), 7)["waits"]["cold"];
+    let wait_s = cold["p99"].as_f64().unwrap();
+    assert!(wait_s <= 1.0, "the flood slowed new clients: {wait_s} s");
+}
+
+#[test]
+#[should_panic(expected = "the authorities' link was full")]
+#[ignore = "long"]
+fn a_crowd_leaves_the_authorities_room_for_uploads() {
+    let link = &overfull_links("24", &["clients.datagrams_blocked=0.5"])["link"];
+    let [sent, dropped] = ["authorities_sent_bytes", "authorities_dropped_bytes"]
+        .map(|it| link[it].as_u64().unwrap());
+    assert!(
+        dropped < sent / 10,
+        "the authorities' link was full: {link}"
+    );
+}
+
+#[test]
 #[ignore = "long"]
 fn running_clients_use_a_late_list_within_three_seconds() {
     let outage =
@@ -587,6 +611,8 @@ fn overfull_links(shrink: &str, keys: &[&str]) -> Value {
 #[ignore = "long"]
 fn a_crowd_without_datagrams_is_served_at_three_times_what_the_links_carry() {
     let report = overfull_links("24", &["clients.datagrams_blocked=1"]);
+    // With a door that stays wide it is over a thousand.
+    assert!(warm(&report, 0, "unfinished") < 200.0, "service collapsed");
     assert_eq!(warm(&report, 0, "unfinished"), 0.0, "some had no list");
 }
 
@@ -602,6 +628,8 @@ fn all_are_served_when_clients_come_at_ten_times_what_the_links_carry() {
     let report = overfull_links("60", &keys);
     let floor_s = warm(&report, 0, "floor");
     assert!(2.0 * floor_s < 2.3 * 60.0, "too impatient for {floor_s} s");
+    // If clients leave their caches for the authorities, it is over a thousand.
+    assert!(warm(&report, 0, "unfinished") < 200.0, "service collapsed");
     assert_eq!(warm(&report, 0, "unfinished"), 0.0, "some had no list");
 }
 

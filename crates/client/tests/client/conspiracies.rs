@@ -87,3 +87,12 @@ fn fallbacks_that_take_turns_to_promise_hold_a_cold_client_for_well_under_a_minu
         assert!(took < 45 * SECOND, "seed {seed}: {took:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the liars held the client")]
+fn four_fallbacks_that_claim_a_minutes_line_hold_a_cold_client_for_under_half_a_minute() {
+    let mut net = Net::of(&[vec![Overdue(60 * SECOND); 4], vec![Honest]].concat());
+    (net.listed, net.fallbacks) = ((0..4).collect(), (0..5).collect());
+    let took = net.cold(0).took;
+    assert!(took < 30 * SECOND, "the liars held the client: {took:?}");
+}

@@ -196,6 +196,14 @@ fn places_that_the_path_forges_at_every_server_only_delay_the_list() {
 }
 
 #[test]
+#[should_panic(expected = "the forger kept the list away")]
+fn forged_places_keep_the_list_from_no_waking_of_half_a_minute() {
+    let forged = ForgedLine(30 * SECOND);
+    let outcome = for_seconds(30, net([forged; 4], &[forged])).report.outcome;
+    assert_eq!(outcome, Outcome::Current, "the forger kept the list away");
+}
+
+#[test]
 fn a_lagging_witness_lets_no_forged_word_stand() {
     for forged in [ForgedBusy, ForgedLine(SECOND), ForgedLine(30 * SECOND)] {
         for lagging in 1..=3 {
