@@ -111,7 +111,8 @@ impl Follower {
         Self { transport, ..self }
     }
 
-    /// Draws its lots by `seed`, for a simulation.
+    /// Draws its lots by `seed`, so that a test follows from that.
+    #[cfg(feature = "testing")]
     #[must_use]
     pub fn seeded(self, seed: u64) -> Self {
         let rng = StdRng::seed_from_u64(seed).into();

@@ -11,7 +11,7 @@ use http::header::{
 use http::request::Parts;
 use http::{HeaderValue, Response, StatusCode};
 
-use super::{NO_STORE, Paced};
+use super::{NO_STORE, body::Paced};
 
 const ANY: HeaderValue = HeaderValue::from_static("*");
 
