@@ -1,14 +1,15 @@
 //! Counts traffic as a provider would: both ways, with packets' headers.
 //!
-//! The kernel doesn't tell a process what it has put on the wire, so this is reckoned from each read and
-//! write, and from the segments that TCP has sent again. See journal/design/a-monthly-cap.md for how near it comes.
+//! The kernel doesn't tell a process what it has put on the wire, so this is reckoned from each read and write. The kernel's
+//! counts for a socket add what those miss: bytes that are never read, and packets that are repeated, needless or dropped.
+//! See journal/design/a-monthly-cap.md for how near it comes.
 
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use lanternway_net::datagram::DATAGRAM_BYTES;
@@ -25,19 +26,91 @@ const SEGMENT_BYTES: usize = 1500 - TCP_HEADER_BYTES;
 const HANDSHAKE_PACKETS: usize = 6;
 
 sockopt_impl!(
-    /// The start of `struct tcp_info`, which every Linux has.
+    /// The start of `struct tcp_info`, as Linux has had it since 4.2.
     TcpInfo,
     GetOnly,
     libc::IPPROTO_TCP,
     libc::TCP_INFO,
-    [u32; 26]
+    [u32; 36]
 );
-/// The places in it of `tcpi_snd_mss`, `tcpi_unacked` and `tcpi_total_retrans`.
-const TCP_INFO_FIELDS: [usize; 3] = [4, 6, 25];
+/// The places in it of `tcpi_snd_mss`, `tcpi_unacked`, `tcpi_total_retrans`, `tcpi_segs_out` and `tcpi_segs_in`.
+const TCP_INFO_FIELDS: [usize; 5] = [4, 6, 25, 34, 35];
+/// That of the lower half of `tcpi_bytes_received`.
+const TCP_INFO_RECEIVED: usize = 32 + cfg!(target_endian = "big") as usize;
 
-/// How many of one connection's repeated segments have been counted.
-#[derive(Default)]
-pub(crate) struct Repeats(u32);
+sockopt_impl!(
+    /// A socket's use of memory, and last the packets that it has dropped.
+    MemoryInfo,
+    GetOnly,
+    libc::SOL_SOCKET,
+    libc::SO_MEMINFO,
+    [u32; 9]
+);
+
+/// What has just happened to an accepted connection.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Step {
+    Read(usize),
+    Wrote(usize),
+    Closes,
+}
+
+/// One accepted connection's traffic. It is both reckoned and asked of the kernel, and the larger sum counts: behind a
+/// proxy the kernel sees too few packets, and of a stranger's junk the program sees too little.
+pub(crate) struct Tally {
+    meter: Meter,
+    reckoned_bytes: u64,
+    kernels_bytes: u64,
+    /// The kernel's last counts of repeated segments, segments out and in, and received bytes.
+    counts: [u32; 4],
+}
+
+impl Tally {
+    pub(crate) fn new(meter: Meter) -> Self {
+        meter.count_connection();
+        Self {
+            meter,
+            reckoned_bytes: (HANDSHAKE_PACKETS * TCP_HEADER_BYTES) as u64,
+            kernels_bytes: 0,
+            counts: [0; 4],
+        }
+    }
+
+    /// Counts a step, and what the kernel has done meanwhile. A simulated connection has no `socket`.
+    pub(crate) fn note(&mut self, step: Step, socket: Option<impl AsFd>) {
+        let before = self.bytes();
+        if let Step::Read(bytes) | Step::Wrote(bytes) = step {
+            self.reckoned_bytes += with_packets(bytes) as u64;
+        }
+        if let Step::Wrote(bytes) = step {
+            self.kernels_bytes += bytes as u64;
+        }
+        if let Some(Ok(info)) = socket.map(|it| getsockopt(&it, TcpInfo)) {
+            let [segment_bytes, unacknowledged, repeats, out, into] =
+                TCP_INFO_FIELDS.map(|at| info[at]);
+            let counts = [repeats, out, into, info[TCP_INFO_RECEIVED]];
+            let earlier = std::mem::replace(&mut self.counts, counts);
+            let [mut repeats, out, into, received_bytes] =
+                std::array::from_fn(|at| counts[at].wrapping_sub(earlier[at]) as usize);
+            self.kernels_bytes += (received_bytes + (out + into) * TCP_HEADER_BYTES) as u64;
+            // Nothing can be asked of a closed socket, so what is then unacknowledged counts as sent again.
+            if step == Step::Closes {
+                repeats += unacknowledged as usize;
+            }
+            (self.meter).add(repeats * (segment_bytes as usize + TCP_HEADER_BYTES));
+        }
+        self.meter.add((self.bytes() - before) as usize);
+    }
+
+    fn bytes(&self) -> u64 {
+        self.reckoned_bytes.max(self.kernels_bytes)
+    }
+}
+
+/// Every second segment is acknowledged.
+fn with_packets(bytes: usize) -> usize {
+    bytes + bytes.div_ceil(SEGMENT_BYTES) * TCP_HEADER_BYTES * 3 / 2
+}
 
 /// A count of bytes, which its clones share. As a [`Transport`] it makes direct connections, and counts them.
 #[derive(Clone, Debug, Default)]
@@ -54,19 +127,17 @@ impl Meter {
         self.add(HANDSHAKE_PACKETS * TCP_HEADER_BYTES);
     }
 
-    /// Counts one read or write of a connection. Every second segment is acknowledged.
+    /// Counts one read or write of a connection.
     pub(crate) fn count_stream(&self, bytes: usize) {
-        self.add(bytes + bytes.div_ceil(SEGMENT_BYTES) * TCP_HEADER_BYTES * 3 / 2);
+        self.add(with_packets(bytes));
     }
 
-    /// Counts what TCP has sent again since the last call, each segment as a full one. Nothing can be asked of
-    /// a socket once it `closes`, so what is then unacknowledged counts as sent again too.
-    pub(crate) fn count_repeats(&self, socket: &impl AsFd, counted: &mut Repeats, closes: bool) {
-        if let Ok(info) = getsockopt(socket, TcpInfo) {
-            let [segment_bytes, unacknowledged, repeats] = TCP_INFO_FIELDS.map(|at| info[at]);
-            let new = repeats.wrapping_sub(std::mem::replace(&mut counted.0, repeats));
-            let segments = new as usize + if closes { unacknowledged as usize } else { 0 };
-            self.add(segments * (segment_bytes as usize + TCP_HEADER_BYTES));
+    /// Counts the datagrams that a full socket has dropped, beyond the `counted` ones. The kernel doesn't say how long they
+    /// were, so they pass for as long as those that were read beside them.
+    pub(crate) fn count_drops(&self, socket: &impl AsFd, counted: &AtomicU32, each_bytes: usize) {
+        if let Ok([.., drops]) = getsockopt(socket, MemoryInfo) {
+            let new = drops.wrapping_sub(counted.swap(drops, Relaxed));
+            self.add((new as usize).saturating_mul(each_bytes + UDP_HEADER_BYTES));
         }
     }
 

@@ -96,10 +96,18 @@ impl Waiter {
     pub(super) async fn result<T>(
         &self,
         patience: Duration,
-        result: oneshot::Receiver<T>,
+        mut result: oneshot::Receiver<T>,
     ) -> Option<T> {
-        let left = self.left_of(patience, Instant::now());
-        tokio::time::timeout(left, result).await.ok()?.ok()
+        let oldest = || self.unfinished.times().front().copied();
+        loop {
+            let (before, left) = (oldest(), self.left_of(patience, Instant::now()));
+            match tokio::time::timeout(left, &mut result).await {
+                Ok(outcome) => return outcome.ok(),
+                Err(_) if oldest() == before => return None,
+                // That job has ended, and the disk is less far behind.
+                Err(_) => {}
+            }
+        }
     }
 
     fn start<T>(
@@ -180,6 +188,20 @@ fn work_is_given_up_only_when_the_disk_is_that_far_behind() {
     };
     assert_eq!(waiter.wait(4 * step, || now.get(), receive), None);
     assert_eq!(now.get(), start + 5 * step);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_is_not_given_up_for_an_older_job_that_has_ended_meanwhile() {
+    let (waiter, start, hour) = (Waiter::default(), Instant::now(), Duration::from_secs(3600));
+    waiter.unfinished.times().extend([start, start + hour]);
+    let (sender, result) = oneshot::channel();
+    let disk = async {
+        tokio::time::sleep(hour / 2).await;
+        waiter.unfinished.times().pop_front();
+        tokio::time::sleep(hour).await;
+        let _given_up = sender.send(1);
+    };
+    assert_eq!(tokio::join!(waiter.result(hour, result), disk).0, Some(1));
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::hash::{BuildHasher as _, BuildHasherDefault, DefaultHasher};
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::task::{Context, Poll};
 
 use futures_util::FutureExt as _;
@@ -72,13 +73,13 @@ fn bind_both(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)> {
         tracing::debug!("the kernel won't sort datagrams by kind: {error}");
     }
     let arrivals = Arrivals::new(each.iter().map(|(socket, _)| socket))?.into();
-    let meter = Meter::default();
     Ok((
         stream,
         DatagramSockets {
             each,
             arrivals,
-            meter,
+            meter: None,
+            counted_drops: Default::default(),
         },
     ))
 }
@@ -87,7 +88,9 @@ fn bind_both(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)> {
 pub(super) struct DatagramSockets {
     each: Vec<(Socket, UdpSocketState)>,
     arrivals: Mutex<Arrivals<SOCKETS>>,
-    pub(super) meter: Meter,
+    /// `None` if nobody reads the count, which costs system calls.
+    pub(super) meter: Option<Meter>,
+    counted_drops: Box<[AtomicU32; SOCKETS]>,
 }
 
 /// A UDP port in use.
@@ -215,9 +218,6 @@ impl DatagramSockets {
             }
         }
         arrivals.count(batch.count);
-        for slot in &batch.slots[..batch.count] {
-            self.meter.count_datagrams(slot.len);
-        }
     }
 
     /// Reads until the batch is full, or the socket is dry.
@@ -227,7 +227,15 @@ impl DatagramSockets {
         let mut buffers: [_; BATCH] = std::array::from_fn(|_| buffers.next().expect("a slot each"));
         let (buffers, slots) = (&mut buffers[batch.count..], &mut batch.slots[batch.count..]);
         // An error is about one datagram, and the next read goes on.
-        batch.count += state.recv(socket.into(), buffers, slots).unwrap_or(0);
+        let count = state.recv(socket.into(), buffers, slots).unwrap_or(0);
+        batch.count += count;
+        if let Some(meter) = self.meter.as_ref().filter(|_| count > 0) {
+            let lengths = slots[..count].iter().map(|slot| slot.len);
+            lengths.clone().for_each(|it| meter.count_datagrams(it));
+            // A socket that has dropped any is full, so a read always follows.
+            let mean_bytes = lengths.sum::<usize>() / count;
+            meter.count_drops(socket, &self.counted_drops[index], mean_bytes);
+        }
     }
 
     fn send(&self, peer: Peer, datagrams: &[u8]) {
@@ -250,7 +258,7 @@ impl DatagramSockets {
             match state.try_send(socket.into(), &transmit) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => drop(sockets.next()),
                 _sent_or_lost => {
-                    self.meter.count_datagrams(length);
+                    self.meter.iter().for_each(|it| it.count_datagrams(length));
                     left = rest;
                 }
             }

@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead as _, AsyncWrite as _, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::{listener::Accepted, progress::Progress};
-use crate::meter::{Meter, Repeats};
+use crate::meter::{Meter, Step, Tally};
 
 const READ_BYTES: usize = 4096;
 /// How much is read and dropped after the last reply, so that its receiver gets to see it.
@@ -33,7 +33,7 @@ pub(super) struct Socket {
     carried: Option<Box<dyn Stream>>,
     progress: Arc<Progress>,
     /// `None` if nobody reads the count, which costs system calls.
-    meter: Option<(Meter, Repeats)>,
+    tally: Option<Tally>,
     unread: Bytes,
     /// Whether hyper has yet to be told that the input has ended.
     hides_end: bool,
@@ -44,7 +44,6 @@ pub(super) struct Socket {
 
 impl Socket {
     pub(super) fn new(socket: Accepted, progress: Arc<Progress>, meter: Option<Meter>) -> Self {
-        meter.iter().for_each(Meter::count_connection);
         let (fresh, carried) = match socket {
             Accepted::Kernel(socket) => (Some(socket), None),
             Accepted::Carried(stream) => (None, Some(stream)),
@@ -54,7 +53,7 @@ impl Socket {
             registered: None,
             carried,
             progress,
-            meter: meter.map(|it| (it, Repeats::default())),
+            tally: meter.map(Tally::new),
             unread: Bytes::new(),
             hides_end: false,
             is_blocked: false,
@@ -103,13 +102,7 @@ impl Socket {
         match self.fresh.as_ref().or(registered.as_deref()) {
             // The reactor's word may be a step behind.
             Some(mut socket) => {
-                let read = socket.read(&mut [0]);
-                if let Ok(1) = read {
-                    // The rest has crossed the link too, though it will never be read.
-                    let rest = rustix::io::ioctl_fionread(socket).unwrap_or(0);
-                    self.count(1 + rest as usize, false);
-                }
-                read.is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+                (socket.read(&mut [0])).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
             }
             None => (self.poll_more(&mut Context::from_waker(Waker::noop()))).is_pending(),
         }
@@ -126,7 +119,7 @@ impl Socket {
             let context = &mut Context::from_waker(Waker::noop());
             let _may_be_lost = Pin::new(stream).poll_write(context, bytes);
         }
-        self.count(bytes.len(), false);
+        self.count(Step::Wrote(bytes.len()));
     }
 
     fn poll_more(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Bytes>> {
@@ -139,19 +132,14 @@ impl Socket {
             let read = |mut socket: &socket2::Socket| socket.read(&mut buffer);
             ready!(self.poll_io(context, Interest::READABLE, read))?
         };
-        self.count(length, false);
+        self.count(Step::Read(length));
         Poll::Ready(Ok(Bytes::copy_from_slice(&buffer[..length])))
     }
 
-    /// Counts a read or a write of this length, and what the kernel has sent again meanwhile.
-    fn count(&mut self, bytes: usize, closes: bool) {
-        let Some((meter, repeats)) = &mut self.meter else {
-            return;
-        };
-        meter.count_stream(bytes);
-        let registered = self.registered.as_ref().map(AsFd::as_fd);
-        if let Some(socket) = self.fresh.as_ref().map(AsFd::as_fd).or(registered) {
-            meter.count_repeats(&socket, repeats, closes);
+    fn count(&mut self, step: Step) {
+        if let Some(tally) = &mut self.tally {
+            let registered = self.registered.as_ref().map(AsFd::as_fd);
+            tally.note(step, self.fresh.as_ref().map(AsFd::as_fd).or(registered));
         }
     }
 
@@ -192,7 +180,7 @@ impl Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        self.count(0, true);
+        self.count(Step::Closes);
     }
 }
 
@@ -265,10 +253,11 @@ impl hyper::rt::Write for Socket {
             None => self.poll_io(context, Interest::WRITABLE, send),
         };
         self.is_blocked = poll.is_pending();
-        (self.progress).leave_to_kernel(self.is_blocked && self.carried.is_none());
+        self.progress
+            .set_full(self.is_blocked && self.carried.is_none());
         match poll {
             Poll::Ready(Ok(written)) => {
-                self.count(written, false);
+                self.count(Step::Wrote(written));
                 self.progress.wrote();
             }
             Poll::Ready(Err(_)) => {}

@@ -61,6 +61,50 @@ async fn bytes_behind_a_request_to_be_held_are_counted() {
     .await;
 }
 
+#[tokio::test]
+async fn bytes_that_are_unread_at_a_reset_are_counted() {
+    const JUNK_BYTES: usize = 10_000;
+    let (server, meter, _folder) = metered_server();
+    let mut client = TcpStream::connect(server.local_addr()).await.unwrap();
+    let request = b"GET /own HTTP/1.1\r\nconnection: close\r\n\r\n";
+    let loaded = [&request[..], &[0; JUNK_BYTES]].concat();
+    client.write_all(&loaded).await.unwrap();
+    let reset_at_the_close = Some(Duration::ZERO);
+    (SockRef::from(&client).set_linger(reset_at_the_close)).unwrap();
+    drop(client);
+    counts_over(server, &meter, JUNK_BYTES).await;
+}
+
+#[tokio::test]
+async fn datagrams_that_a_full_socket_drops_are_counted() {
+    const FLOOD: usize = 3000;
+    let (server, meter, _folder) = metered_server();
+    let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    for _ in 0..FLOOD {
+        sender.send_to(&[0xff; 1000], server.local_addr()).unwrap();
+    }
+    counts_over(server, &meter, FLOOD * 1000 / 2).await;
+}
+
+fn metered_server() -> (Server, Meter, tempfile::TempDir) {
+    let (test, folder) = (network_at(1, |_| {}), tempfile::tempdir().unwrap());
+    let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
+    let server = Server::bind(free_address(), archive, Limits::default()).unwrap();
+    let meter = Meter::default();
+    (server.with_meter(meter.clone()), meter, folder)
+}
+
+/// Only now does the server begin to read.
+async fn counts_over(server: Server, meter: &Meter, bytes: usize) {
+    tokio::spawn(server.serve(|_| async { http::Response::default() }));
+    let mut counted = 0;
+    eventually("the junk is counted", async || {
+        counted += meter.take_bytes();
+        counted > bytes as u64
+    })
+    .await;
+}
+
 /// A known limit. The kernel answers for a port that is closed, as that of a cache is once it has spent its cap.
 #[tokio::test]
 #[should_panic(expected = "the packets go uncounted")]
