@@ -127,6 +127,9 @@ impl Driver {
                         address,
                         probe_port,
                         onion_key: listed.map(|entry| entry.profile.onion_key),
+                        is_cache: listed.is_some_and(|entry| {
+                            entry.profile.role == lanternway_format::Role::Cache
+                        }),
                     };
                     target.onion_key = self.state.knowledge.unlisted.next_onion_key(target);
                     self.prober_runtime.spawn(async move {

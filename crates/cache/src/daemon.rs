@@ -20,14 +20,15 @@ use lanternway_net::accept::listen_address;
 use lanternway_net::seal::SealingKey;
 use lanternway_net::{Backoff, Clock, Endpoint};
 use lanternway_server::{
-    Archive, ArchiveError, Checkup, Courier, Finding, Follower, Limits, Meter, PrivatePort, Server,
-    only_when_woken, restarted, text_reply,
+    Archive, ArchiveError, Checkup, Courier, Finding, Follower, Limits, Meter, PrivatePort,
+    Probers, Server, only_when_woken, restarted, text_reply,
 };
 use tokio::sync::watch;
 
 use crate::Config;
 use crate::cap::{Cap, Mode};
 use crate::own_ports::check_up;
+use crate::probers;
 use crate::routes::Routes;
 use crate::status::{Listing, Status};
 
@@ -110,8 +111,10 @@ fn prepare(config: Config, margin: Margin) -> Result<Cache, CacheError> {
     archive.keep_long_history();
     archive.build_ahead();
     let meter = Meter::default();
+    let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
     Ok(Cache {
-        key: read_or_create_key(&config.keys.join(KEY_FILE))?,
+        probers: probers::read(&config.data_dir, key.public()),
+        key,
         sealing_key: lanternway_server::read_sealing_key(&Keyring::new(&config.keys))?.into(),
         cap: Cap::open(&config, network.schedule().length, meter.clone()),
         config,
@@ -136,6 +139,7 @@ async fn serve(config: Config, margin: Margin) -> Result<Infallible, CacheError>
         }
     };
     tokio::select! {
+        never = only_when_woken(probers::keep(&cache.config.data_dir, &cache.probers)) => Ok(never),
         failure = serve => failure,
         Some(never) = only_when_woken(async { Some(cache.cap.as_ref()?.run().await) }) => Ok(never),
     }
@@ -152,6 +156,7 @@ struct Cache {
     command: Command,
     cap: Option<Arc<Cap>>,
     key: SecretKey,
+    probers: Probers,
     sealing_key: Arc<SealingKey>,
     /// Those of the latest opening, for the private port.
     routes: watch::Sender<Option<Arc<Routes>>>,
@@ -177,6 +182,7 @@ async fn bind(cache: &Cache) -> Result<Port, CacheError> {
             cause,
         })?
         .with_key(cache.sealing_key.clone())
+        .tested_by(cache.probers.clone())
         .behind(&config.proxies)
         .with_cores(cores.min(USEFUL_CORES));
     if cache.cap.is_some() {

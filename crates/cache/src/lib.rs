@@ -8,6 +8,7 @@ mod config;
 mod daemon;
 mod own_ports;
 mod parts_check;
+mod probers;
 mod routes;
 mod status;
 

@@ -100,6 +100,8 @@ pub enum Purpose {
     Time,
     /// A relay's identity key certifies a signing key.
     RelayCertificate,
+    /// An authority shows a cache that a probe or a test download is its own.
+    Pass,
 }
 
 impl Purpose {
@@ -131,6 +133,7 @@ impl Purpose {
             Self::Renewal => "renewal",
             Self::Time => "time",
             Self::RelayCertificate => "relay-certificate",
+            Self::Pass => "pass",
         }
     }
 }

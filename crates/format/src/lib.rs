@@ -37,6 +37,7 @@ mod merkle;
 mod mirror_url;
 mod network;
 pub mod parts;
+mod pass;
 mod past_voidings;
 #[cfg(feature = "patterns")]
 pub mod patterns;
@@ -93,6 +94,7 @@ pub use log::LogError;
 pub use merge_order::{MergeOrder, MergePlan, OrderError};
 pub use mirror_url::MirrorUrl;
 pub use network::{Network, NetworkError, NetworkFile, VoidPeriods};
+pub use pass::Pass;
 pub use rank::{Rank, RankedHandover};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
 pub use relay_certificate::{RelayCertificate, RelayCertificateError};

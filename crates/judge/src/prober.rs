@@ -9,10 +9,15 @@ mod sweep;
 mod tests;
 mod unlisted;
 
-use std::{fmt, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    net::SocketAddr,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use lanternway_format::{
-    Digest, Network, Profile, PublicKey, Role, Signature, Standing, Statement, Word,
+    Digest, Network, Pass, Profile, PublicKey, Role, Signature, Signer, Standing, Statement, Word,
     admission::{self, params::Rules},
 };
 use lanternway_net::{Clock, probe, wire};
@@ -35,6 +40,8 @@ pub struct Prober {
     network: Arc<Network>,
     /// What the authority calls itself in a probe.
     pub name: watch::Sender<Word>,
+    /// What signs its passes for caches.
+    pub signer: OnceLock<watch::Receiver<Signer>>,
     findings: Arc<Findings>,
     clock: Clock,
 }
@@ -90,6 +97,8 @@ pub struct Target {
     pub probe_port: Option<u16>,
     /// The onion key that clients would be sent to, which it may disown.
     pub onion_key: Option<PublicKey>,
+    /// Whether it is a cache, and so is shown a [`Pass`].
+    pub is_cache: bool,
 }
 
 impl Target {
@@ -100,6 +109,7 @@ impl Target {
             address: profile.address()?,
             probe_port: profile.probe_port,
             onion_key: Some(profile.onion_key),
+            is_cache: profile.role == Role::Cache,
         })
     }
 }
@@ -130,6 +140,7 @@ impl Prober {
         Arc::new(Self {
             network,
             name: watch::Sender::new("unseated".parse().expect("a word")),
+            signer: OnceLock::new(),
             findings,
             clock,
         })
@@ -144,12 +155,14 @@ impl Prober {
         }
         let nonce = Digest(rand::random());
         let named = (target.onion_key).map(|key| format!("{}: {key}\r\n", wire::ONION_KEY));
+        let pass = (self.pass(&target)).map(|pass| format!("{}: {pass}\r\n", wire::PASS));
         let request = format!(
-            "GET {} HTTP/1.1\r\nhost: {agent}\r\nconnection: close\r\n{}: {}\r\n{}\r\n",
+            "GET {} HTTP/1.1\r\nhost: {agent}\r\nconnection: close\r\n{}: {}\r\n{}{}\r\n",
             probe::path(&target.identity, &nonce),
             wire::PROBER,
             *self.name.borrow(),
-            named.unwrap_or_default()
+            named.unwrap_or_default(),
+            pass.unwrap_or_default()
         );
         let both = async {
             let reply = challenge::ask(challenge::connect(agent).await?, &request).await;
@@ -167,6 +180,12 @@ impl Prober {
             Ok(Ok(Some(Reply::Declined)) | Err(NoConnection::Refused)) => Outcome::Refused,
             _ => Outcome::Failed,
         }
+    }
+
+    fn pass(&self, target: &Target) -> Option<String> {
+        let signer = self.signer.get().filter(|_| target.is_cache)?.borrow();
+        let now = self.clock.now();
+        Some(Pass::issue(&self.network, &signer, &target.identity, now))
     }
 
     fn read_answer(

@@ -94,6 +94,8 @@ pub const LIST_BYTES: HeaderName = HeaderName::from_static("lanternway-list-byte
 pub const REVISION: HeaderName = HeaderName::from_static("lanternway-revision");
 /// On a probe or a test download, the name of the authority that sends it.
 pub const PROBER: HeaderName = HeaderName::from_static("lanternway-prober");
+/// Beside that, for a cache: the [`Pass`](lanternway_format::Pass) that proves it.
+pub const PASS: HeaderName = HeaderName::from_static("lanternway-pass");
 /// On a probe, the onion key that the authority would send clients to.
 pub const ONION_KEY: HeaderName = HeaderName::from_static("lanternway-onion-key");
 

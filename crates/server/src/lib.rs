@@ -40,5 +40,7 @@ pub use open_files::raise_open_files_limit;
 pub use private::PrivatePort;
 pub use restart::restarted;
 pub use sealing_key::{read_sealing_key, temporary_sealing_key};
-pub use server::{Carrier, Gate, Limits, MAX_HEAD_BYTES, Odds, Server, text_reply};
+pub use server::{
+    Carrier, Gate, Limits, MAX_HEAD_BYTES, Odds, ProberHosts, Probers, Server, text_reply,
+};
 pub use waking::only_when_woken;

@@ -46,7 +46,13 @@ impl Downloads {
 
     /// Whether a cache gives the document in use, or `None` if this authority has none itself, or
     /// can't ask.
-    pub async fn test(&self, cache: SocketAddr, prober: &Word, timeout: Duration) -> Option<bool> {
+    pub async fn test(
+        &self,
+        cache: SocketAddr,
+        prober: &Word,
+        pass: Option<String>,
+        timeout: Duration,
+    ) -> Option<bool> {
         let expected = self.expected()?;
         let held = expected.base.as_ref().map_or(0, |base| base.period().0);
         let mut request = http::get(&wire::update_path(held));
@@ -56,6 +62,10 @@ impl Downloads {
             .try_into()
             .expect("a word is printable ASCII");
         request.headers_mut().insert(wire::PROBER, name);
+        if let Some(pass) = pass {
+            let pass = pass.try_into().expect("hexadecimal digits");
+            request.headers_mut().insert(wire::PASS, pass);
+        }
         let download = async {
             let stream = challenge::connect(cache).await?;
             let reply = http::send_on(Box::new(stream), &cache.into(), request).await;

@@ -243,9 +243,9 @@ impl Sweep {
         if !admission::may_dial(at, &self.prober.network) {
             return Outcome::Failed;
         }
-        let name = self.prober.name.borrow().clone();
+        let (name, pass) = (self.prober.name.borrow().clone(), self.prober.pass(&target));
         // In a box, or every probe's task would have room for a download.
-        match Box::pin(self.downloads.test(at, &name, self.prober.timeout())).await {
+        match Box::pin(self.downloads.test(at, &name, pass, self.prober.timeout())).await {
             Some(true) => Outcome::Passed,
             Some(false) => Outcome::Failed,
             None => Outcome::NotAsked,

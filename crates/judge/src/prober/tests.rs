@@ -37,6 +37,7 @@ fn at(number: u64, address: SocketAddr) -> Target {
         address,
         probe_port: None,
         onion_key: None,
+        is_cache: false,
     }
 }
 
@@ -396,8 +397,24 @@ async fn only_a_connection_that_this_host_cannot_begin_is_not_a_failure() {
     (archive.insert(net.sign(net.body(Period(1), None, Vec::new())))).unwrap();
     let downloads = Downloads::new(net.network.clone(), archive);
     let name = "authority0".parse().unwrap();
-    assert_eq!(downloads.test(closed, &name, hour).await, Some(false));
-    assert_eq!(downloads.test(no_route, &name, hour).await, None);
+    assert_eq!(downloads.test(closed, &name, None, hour).await, Some(false));
+    assert_eq!(downloads.test(no_route, &name, None, hour).await, None);
+}
+
+#[tokio::test]
+async fn only_a_cache_is_shown_a_pass_and_only_its_own() {
+    let net = TestNetwork::new(Timestamp::from_secs(1_000_000), Duration::from_secs(3600));
+    let prober = Prober::new(net.network.clone(), Arc::default(), Clock::system());
+    let signer = watch::Sender::new(net.signers[2].clone());
+    prober.signer.set(signer.subscribe()).unwrap();
+    let (mut target, now) = (at(0, listen().await.1), Clock::system().now());
+    assert_eq!(prober.pass(&target), None);
+    target.is_cache = true;
+    let pass = prober.pass(&target).unwrap();
+    let seat = |cache, now| Pass::verify(pass.as_bytes(), &net.trust(), &relay(cache), now);
+    assert_eq!(seat(0, now), Some(lanternway_format::Seat(2)));
+    assert_eq!(seat(1, now), None);
+    assert_eq!(seat(0, now + Duration::from_secs(7200)), None);
 }
 
 #[tokio::test]
@@ -445,7 +462,7 @@ async fn cost_of_test_download(downloads: &Downloads, reply: &[u8]) -> (Option<b
     };
     let (name, before) = ("authority0".parse().unwrap(), spent());
     let (passed, ()) = tokio::join!(
-        downloads.test(address, &name, Duration::from_secs(30)),
+        downloads.test(address, &name, None, Duration::from_secs(30)),
         cache
     );
     (passed, spent() - before)
@@ -481,7 +498,8 @@ async fn a_test_download_names_its_authority_and_a_cache_that_is_busy_even_for_t
         stream.write_all(refusal).await.unwrap();
         String::from_utf8_lossy(&request[..length]).into_owned()
     };
-    let (passed, request) = tokio::join!(downloads.test(address, &name, Duration::MAX), cache);
+    let (passed, request) =
+        tokio::join!(downloads.test(address, &name, None, Duration::MAX), cache);
     assert!(request.contains("lanternway-prober: authority0\r\n"));
     assert_eq!(passed, Some(false));
 }
@@ -651,7 +669,7 @@ async fn a_cache_that_serves_only_an_authoritys_address_fails_its_test_download(
     client.bind(([127, 9, 0, 1], 0).into()).unwrap();
     let mut client = client.connect(address).await.unwrap();
     assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
-    let passed = downloads.test(address, &name, Duration::MAX).await;
+    let passed = downloads.test(address, &name, None, Duration::MAX).await;
     assert_ne!(passed, Some(true), "it passed");
 }
 

@@ -3,7 +3,7 @@
 use std::error::Error as _;
 use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, UNIX_EPOCH};
@@ -12,13 +12,14 @@ use bytes::Bytes;
 use headers::{Date, HeaderMapExt as _};
 use http::header::{CACHE_CONTROL, CONNECTION};
 use http::request::Parts;
-use http::{Method, Request, Response, StatusCode, Version};
+use http::{HeaderValue, Method, Request, Response, StatusCode, Version};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::{Body, Incoming};
 use hyper::service::service_fn;
 use lanternway_net::wire;
 
 use super::body::Paced;
+use super::downloads::Downloads;
 use super::held::{self, Hold};
 use super::progress::Progress;
 use super::routes::Download;
@@ -59,10 +60,9 @@ where
         let answer = async |request: Request<Incoming>| {
             let asker = self.proxies.asker(peer.ip(), request.headers());
             progress.set_party(self.downloads.roll.party(asker));
-            if let Some(doorkeeper) = &self.doorkeeper
-                && request.headers().contains_key(wire::PROBER)
-            {
-                doorkeeper.note_prober(peer.ip());
+            if request.headers().contains_key(wire::PROBER) {
+                let pass = request.headers().get(wire::PASS);
+                self.note_prober(pass, peer.ip(), &progress).await;
             }
             let class = precedence::of_head(request.uri(), progress.party());
             let asker = SocketAddr::new(asker, peer.port());
@@ -108,6 +108,20 @@ where
         }
     }
 
+    /// An authority of release 0.6 shows no pass, so a bare claim still counts for something.
+    async fn note_prober(&self, pass: Option<&HeaderValue>, from: IpAddr, progress: &Progress) {
+        let Downloads { archive, roll, .. } = &self.downloads;
+        if let Some(doorkeeper) = &self.doorkeeper {
+            doorkeeper.note_prober(from);
+        }
+        if let (Some(probers), Some(pass), Some(trust)) = (&self.probers, pass, roll.trust()) {
+            make_way(progress).await;
+            if let Some(party) = probers.admit(pass.as_bytes(), from, &trust, archive.now()) {
+                progress.set_party(party);
+            }
+        }
+    }
+
     async fn reply(
         &self,
         request: Request<Incoming>,
@@ -132,10 +146,7 @@ where
             return origins::allow(&head, self.download(download, &head, &body, progress).await);
         }
         progress.begin_work();
-        if progress.is_first_try() {
-            // The host's work, such as checking a signature, must not hold up accepting.
-            tokio::task::yield_now().await;
-        }
+        make_way(progress).await;
         head.extensions.insert(asker);
         let mut reply = match head.uri.path() {
             wire::SPLIT_PATH => self.replaced_twin(),
@@ -203,5 +214,12 @@ where
                 "the request's body is cut short or malformed",
             )),
         }
+    }
+}
+
+/// Work such as checking a signature must not hold up accepting.
+async fn make_way(progress: &Progress) {
+    if progress.is_first_try() {
+        tokio::task::yield_now().await;
     }
 }

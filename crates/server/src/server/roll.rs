@@ -3,12 +3,12 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use lanternway_format::Document;
 use lanternway_format::admission::{Prefix, Width};
+use lanternway_format::{Document, Trust};
 use lanternway_net::Endpoint;
 use tokio::time::timeout;
 
@@ -22,6 +22,7 @@ pub(super) struct Roll {
     /// With the number of fallbacks and authorities at each.
     fallbacks: Mutex<HashMap<Prefix, u8>>,
     caches: Mutex<HashSet<Prefix>>,
+    trust: Mutex<Option<Arc<Trust>>>,
 }
 
 impl Roll {
@@ -38,6 +39,11 @@ impl Roll {
         }
     }
 
+    /// The committee and its revoked keys, by the newest document.
+    pub(super) fn trust(&self) -> Option<Arc<Trust>> {
+        self.trust.lock().expect("no panic under the lock").clone()
+    }
+
     /// Reads the addresses again whenever there is a new document, and tells them, the network file's first.
     pub(super) async fn keep(&self, archive: &Archive, tell: impl Fn(&[IpAddr])) -> Infallible {
         let mut newest = archive.subscribe();
@@ -51,6 +57,8 @@ impl Roll {
                 *self.caches.lock().expect("no panic under the lock") =
                     caches.iter().copied().map(host).collect();
             }
+            let trust = Arc::new(trust);
+            *self.trust.lock().expect("no panic under the lock") = Some(trust.clone());
             let members = trust.committee().members().iter().map(|member| &member.url);
             let urls = trust.network().fallbacks().iter().chain(members);
             let names: BTreeSet<Endpoint> = urls.filter_map(|url| url.parse().ok()).collect();

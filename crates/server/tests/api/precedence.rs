@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, Response, StatusCode};
-use lanternway_format::{Flags, Role};
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Flags, Pass, PublicKey, Role};
 use lanternway_net::http::{get, post, send_on};
 use lanternway_net::seal::{Ask, Question};
 use lanternway_net::{Clock, Stream, wire};
-use lanternway_server::{Archive, Carrier, Limits, Odds, Server};
+use lanternway_server::{Archive, Carrier, Limits, Odds, ProberHosts, Probers, Server};
 use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt as _, AsyncReadExt as _, AsyncWriteExt as _, BufReader};
@@ -27,6 +28,7 @@ const SHARED_HOST: [u8; 4] = [127, 1, 0, 1];
 const CACHE: [u8; 4] = [127, 2, 0, 1];
 const STRANGER: [u8; 4] = [127, 3, 0, 1];
 const PROXY: Ipv6Addr = Ipv6Addr::LOCALHOST;
+const IDENTITY: PublicKey = PublicKey([1; 32]);
 const SECOND: Duration = Duration::from_secs(1);
 /// A record of a snapshot may just have left, and takes a third of a second of what handshakes leave of the link.
 const ONE_TURN: Duration = Duration::from_millis(500);
@@ -56,7 +58,11 @@ impl Carrier for Arrivals {
 }
 
 #[derive(Clone)]
-struct Port(mpsc::UnboundedSender<Connection>, Arc<Mutex<Odds>>);
+struct Port(
+    mpsc::UnboundedSender<Connection>,
+    Arc<Mutex<Odds>>,
+    Arc<TestNetwork>,
+);
 
 impl Port {
     async fn in_a_herd() -> Self {
@@ -113,7 +119,15 @@ impl Port {
                 sleep(SECOND / 100).await;
             }
         });
-        Self(port, odds)
+        Self(port, odds, test.into())
+    }
+
+    /// A test download with the pass of this seat for that cache.
+    fn test_with_pass(&self, seat: usize, cache: PublicKey) -> Request<Bytes> {
+        let (mut request, now) = (test_download(), Clock::system().now());
+        let pass = Pass::issue(&self.2.network, &self.2.signers[seat], &cache, now);
+        (request.headers_mut()).insert(wire::PASS, pass.try_into().unwrap());
+        request
     }
 
     /// 500 clients a second, from 128 ranges. One in fifty is cold.
@@ -275,15 +289,15 @@ async fn a_connection_keeps_its_place_from_range_to_range_unless_it_pauses_or_ha
 }
 
 async fn passes_tests_behind_a_proxy_beside(
-    request: fn() -> Request<Bytes>,
-    test: fn() -> Request<Bytes>,
+    request: fn(&Port) -> Request<Bytes>,
+    test: fn(&Port) -> Request<Bytes>,
 ) {
-    let port = Port::idle();
+    let port = Port::with(|it| it.tested_by(Probers::new(IDENTITY, ProberHosts::new())));
     for _ in 0..200 {
         let port = port.clone();
         tokio::spawn(async move {
             loop {
-                port.ask(PROXY, request()).await;
+                port.ask(PROXY, request(&port)).await;
                 sleep(SECOND / 2).await;
             }
         });
@@ -291,7 +305,7 @@ async fn passes_tests_behind_a_proxy_beside(
     sleep(10 * SECOND).await;
     for _ in 0..10 {
         assert!(
-            port.serves_within(2 * SECOND, PROXY, test()).await,
+            port.serves_within(2 * SECOND, PROXY, test(&port)).await,
             "a test download failed"
         );
         sleep(SECOND).await;
@@ -300,13 +314,21 @@ async fn passes_tests_behind_a_proxy_beside(
 
 #[tokio::test(start_paused = true)]
 async fn a_busy_cache_behind_a_proxy_passes_its_test_downloads() {
-    passes_tests_behind_a_proxy_beside(|| get(&wire::update_path(NOW - 1)), test_download).await;
+    passes_tests_behind_a_proxy_beside(|_| get(&wire::update_path(NOW - 1)), |_| test_download())
+        .await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a test download failed")]
 async fn a_cache_behind_a_proxy_passes_its_test_downloads_though_strangers_claim_them() {
-    passes_tests_behind_a_proxy_beside(test_download, test_download).await;
+    let imitations: [fn(&Port) -> _; 3] = [
+        |_| test_download(),
+        |port| port.test_with_pass(0, PublicKey([2; 32])),
+        // An authority that lies.
+        |port| port.test_with_pass(1, IDENTITY),
+    ];
+    for imitation in imitations {
+        passes_tests_behind_a_proxy_beside(imitation, |it| it.test_with_pass(0, IDENTITY)).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -316,8 +338,8 @@ async fn strangers_cost_a_cache_no_test_download_if_its_proxy_says_who_asks() {
         (request.headers_mut()).insert("x-forwarded-for", hosts.parse().unwrap());
         request
     }
-    let forged = || forwarded("127.0.0.1, 127.3.0.1");
-    passes_tests_behind_a_proxy_beside(forged, || forwarded("127.0.0.1")).await;
+    let forged = |_: &Port| forwarded("127.0.0.1, 127.3.0.1");
+    passes_tests_behind_a_proxy_beside(forged, |_| forwarded("127.0.0.1")).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -441,6 +463,28 @@ async fn a_herd_narrows_the_door_but_not_for_proxies_or_probers_nor_at_a_host_th
     let authority = Port::with(|it| it.with_key(server_key()).answering_all());
     queue_on_streams(&authority, herd).await;
     assert_eq!(*authority.1.lock().unwrap(), Odds::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proved_prober_is_spared_beside_any_number_of_false_ones_and_from_the_next_start_on() {
+    let (prober, probers) = (
+        [198, 51, 100, 1],
+        Probers::new(IDENTITY, ProberHosts::new()),
+    );
+    let start = |probers| Port::with(|it| it.with_key(server_key()).tested_by(probers));
+    let first = start(probers.clone());
+    for forger in 0..100 {
+        let imitation = first.test_with_pass(0, PublicKey([2; 32]));
+        first.ask([203, 0, 113, forger], imitation).await;
+    }
+    first.ask(prober, first.test_with_pass(0, IDENTITY)).await;
+    let stored = probers.hosts().borrow().clone();
+    for cache in [first, start(Probers::new(IDENTITY, stored))] {
+        queue_on_streams(&cache, |it| [127, 128 | it as u8, (it >> 8) as u8, 1]).await;
+        let odds = cache.1.lock().unwrap().clone();
+        assert!(odds.of([203, 0, 113, 99].into()) < 0.5, "{odds:?}");
+        assert_eq!(odds.of(prober.into()), 1.0);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -21,6 +21,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use super::Probers;
 use super::scheduler::{Class, Party};
 use super::uplink::Uplink;
 use crate::Metrics;
@@ -37,10 +38,10 @@ pub(super) struct Doorkeeper {
 }
 
 impl Doorkeeper {
-    pub(super) fn new(uplink: Arc<Uplink>, proxies: &[IpAddr]) -> Self {
+    pub(super) fn new(uplink: Arc<Uplink>, proxies: &[IpAddr], probers: Option<&Probers>) -> Self {
         Self {
             ledger: Mutex::default(),
-            spared: Spared::new(proxies).into(),
+            spared: Spared::new(proxies, probers.map(Probers::hosts)).into(),
             uplink,
             started: Instant::now(),
             noted: Notify::new(),

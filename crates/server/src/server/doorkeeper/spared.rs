@@ -4,6 +4,9 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
 use lanternway_format::admission::{Prefix, Width};
+use tokio::sync::watch;
+
+use crate::ProberHosts;
 
 /// Each authority may probe from both families, and from a new host during a hand-over.
 const MAX_PROBERS: usize = 36;
@@ -12,17 +15,19 @@ const PROBER_TERM: Duration = Duration::from_secs(3600);
 
 pub(super) struct Spared {
     proxies: Vec<Prefix>,
-    /// With when each last came.
+    proved: Option<watch::Receiver<ProberHosts>>,
+    /// Those that only claim it, with when each last came.
     probers: Vec<(Prefix, Duration)>,
 }
 
 impl Spared {
     /// A proxy has answered its clients' handshakes already, so dropping its own would only make them wait. One on the
     /// loopback address may be unnamed.
-    pub(super) fn new(proxies: &[IpAddr]) -> Self {
+    pub(super) fn new(proxies: &[IpAddr], proved: Option<watch::Receiver<ProberHosts>>) -> Self {
         let own = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
         Self {
             proxies: proxies.iter().chain(&own).copied().map(host).collect(),
+            proved,
             probers: Vec::new(),
         }
     }
@@ -44,7 +49,12 @@ impl Spared {
 
     pub(super) fn hosts(&self) -> impl Iterator<Item = Prefix> {
         let probers = self.probers.iter().map(|(host, _)| host);
-        self.proxies.iter().chain(probers).copied()
+        let hosts =
+            |it: &watch::Receiver<ProberHosts>| Vec::from_iter(it.borrow().values().copied());
+        let proved = self.proved.iter().flat_map(hosts).map(host);
+        // Most of those are among the claimants too, and the kernel takes only so long a program.
+        let proved = proved.filter(|it| self.probers.iter().all(|(other, _)| other != it));
+        self.proxies.iter().chain(probers).copied().chain(proved)
     }
 }
 
@@ -54,7 +64,7 @@ fn host(address: IpAddr) -> Prefix {
 
 #[test]
 fn false_probers_take_no_true_ones_place_and_lose_their_own_once_they_stop() {
-    let (mut spared, minute) = (Spared::new(&[]), Duration::from_secs(60));
+    let (mut spared, minute) = (Spared::new(&[], None), Duration::from_secs(60));
     let [first, later] = [[192, 0, 2, 1], [192, 0, 2, 2]].map(IpAddr::from);
     spared.note_prober(Duration::ZERO, first);
     (0..100).for_each(|it| spared.note_prober(minute, [10, 0, 0, it].into()));
