@@ -4,17 +4,11 @@
 //! of the processor and of the memory. Past either, a client gets the update to the list in use, and begins again.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lanternway_format::{Form as Asked, Period};
 use tokio::time::Instant;
 
-use super::{Archive, Finished, Form, Item, bygone_bodies::Reuse, shared::Shared};
-
-/// Building may take one part in so many of the time.
-const TIME_SHARE: u32 = 4;
-/// It may use the share of this much time at once, which at 50,000 relays is enough for about five clients.
-const TIME_AHEAD: Duration = Duration::from_secs(16);
+use super::{Archive, Asker, Finished, Form, Item, bygone_bodies::Reuse, shared::Shared};
 
 impl Archive {
     /// Whether it builds updates to this list, though a later one is in use. Only a cache does.
@@ -39,7 +33,12 @@ impl Archive {
         is_such && Some(item.target) < self.in_use(schedule.period_at(now))
     }
 
-    pub(super) async fn bygone(&self, item: Item, reuse: Reuse) -> Option<Arc<Finished>> {
+    pub(super) async fn bygone(
+        &self,
+        item: Item,
+        reuse: Reuse,
+        asker: Asker,
+    ) -> Option<Arc<Finished>> {
         let turn = {
             let bygone = &self.shared.index().bygone;
             if let Some(finished) = bygone.known(item, reuse) {
@@ -48,17 +47,14 @@ impl Archive {
             bygone.turn.clone()
         };
         let turn = turn.acquire_owned().await.ok()?;
-        let spent_until = self.shared.index().bygone.spent_until;
-        if spent_until > Some(Instant::now() + TIME_AHEAD) {
+        if !(self.shared.index().bygone).has_time_for(asker, Instant::now()) {
             return None;
         }
         // The job is charged even if the asker has hung up.
         self.work(move |archive| {
             let (_turn, began) = (turn, Instant::now());
-            let finished = archive.shared.build_bygone(item, reuse);
-            let spent_until = &mut archive.shared.index().bygone.spent_until;
-            *spent_until =
-                Some(spent_until.unwrap_or(began).max(began) + began.elapsed() * TIME_SHARE);
+            let finished = archive.shared.build_bygone(item, reuse, asker);
+            (archive.shared.index().bygone).spend(asker, began, began.elapsed());
             finished
         })
         .await
@@ -70,13 +66,14 @@ impl Shared {
         self: &Arc<Self>,
         item: Item,
         reuse: Reuse,
+        asker: Asker,
     ) -> Option<Arc<Finished>> {
         if let Some(finished) = self.index().bygone.known(item, reuse) {
             return Some(finished);
         }
         let fresh = match item.form {
             Form::Steps(base, asked) => self.build_steps(base, item.target, asked, |last| {
-                self.build_bygone(last, reuse)
+                self.build_bygone(last, reuse, asker)
             })?,
             form => {
                 let target = self.old_target(item.target)?;
@@ -93,7 +90,7 @@ impl Shared {
                 };
                 let base = base.as_ref().map(|(body, digest)| (&**body, *digest));
                 let bytes = target.delta_from(base, asked)?;
-                let bytes = self.index().bygone.count(bytes)?;
+                let bytes = self.index().bygone.count(asker, bytes)?;
                 Finished::new(item.target, bytes)
             }
         };
@@ -104,6 +101,8 @@ impl Shared {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use lanternway_format::testing::{TestNetwork, entry};
     use lanternway_net::Clock;
 
@@ -123,13 +122,12 @@ mod tests {
             target: Period(2),
             form,
         });
-        let spend_until =
-            |time| std::mem::replace(&mut archive.shared.index().bygone.spent_until, time);
+        let bygone = || archive.shared.index();
         for item in [snapshot, delta, delta] {
             assert!(archive.finished(item).await.is_some());
-            assert!(spend_until(None).is_some());
+            assert!(!std::mem::take(&mut bygone().bygone.spent).is_empty());
         }
-        spend_until(Some(Instant::now() + hour));
+        (bygone().bygone).spend(Asker::default(), Instant::now(), hour);
         assert!(archive.finished(delta).await.is_none());
         assert!(archive.finished(snapshot).await.is_some());
     }

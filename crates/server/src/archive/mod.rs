@@ -46,6 +46,7 @@ use lanternway_net::seal::MAX_DIRECT_LAG;
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 
+pub(crate) use bygone_bodies::Asker;
 use bygone_bodies::Reuse;
 pub(crate) use content::{Content, Padded, Taking};
 use disk::Disk;
@@ -415,9 +416,14 @@ impl Archive {
         self.shared.index().replies.bytes()
     }
 
-    /// The item's bytes, once built. `None` if a document that it needs is lost, or [its share](bygone) is used up.
+    /// The item's bytes, once built. `None` if a document that it needs is lost.
     pub(crate) async fn finished(&self, item: Item) -> Option<Arc<Finished>> {
-        self.finished_with(item, Reuse::Hidden).await
+        self.finished_for(item, Asker::default()).await
+    }
+
+    /// The same for a peer. It is also `None` if [that one's share](bygone) is used up.
+    pub(crate) async fn finished_for(&self, item: Item, asker: Asker) -> Option<Arc<Finished>> {
+        self.finished_with(item, Reuse::Hidden, asker).await
     }
 
     /// The same, if it is at hand. This has nothing built.
@@ -425,12 +431,12 @@ impl Archive {
         self.shared.index().replies.get(item)
     }
 
-    async fn finished_with(&self, item: Item, reuse: Reuse) -> Option<Arc<Finished>> {
+    async fn finished_with(&self, item: Item, reuse: Reuse, asker: Asker) -> Option<Arc<Finished>> {
         if let Some(finished) = self.built(item) {
             return Some(finished);
         }
         if self.is_bygone(item) {
-            return self.bygone(item, reuse).await;
+            return self.bygone(item, reuse, asker).await;
         }
         let (asked, built) = (Instant::now(), self.shared.index().replies.request(item));
         self.send(None);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lanternway_format::Period;
 use lanternway_net::seal::Outline;
 
-use super::{Archive, Content, Finished, Form, Item, bygone_bodies::Reuse};
+use super::{Archive, Asker, Content, Finished, Form, Item, bygone_bodies::Reuse};
 use super::{MILESTONE_PERIODS, content::Padded};
 
 /// How many of a bucket's deltas are measured, oldest first. That is all of them up to a lag of 12.
@@ -21,12 +21,13 @@ impl Archive {
         item: Item,
         delta: &Finished,
         bases: RangeInclusive<u64>,
+        asker: Asker,
     ) -> Option<(Padded, Arc<Outline>)> {
         let (mut length, alike) = (0, self.alike(item, bases));
         // Asked for one by one, each would wait behind a build that nobody awaits.
         self.hasten(&alike);
         for other in alike {
-            let finished = self.finished_with(other, Reuse::Allowed).await?;
+            let finished = self.finished_with(other, Reuse::Allowed, asker).await?;
             length = length.max(split(other, &finished).0.len());
         }
         Some(pad(item, delta, length))

@@ -4,6 +4,8 @@ use std::net::IpAddr;
 
 use lanternway_net::wire::SMALL_BYTES;
 
+use crate::archive::Asker;
+
 /// Who a reply is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::server) enum Party {
@@ -60,6 +62,18 @@ pub(in crate::server) enum Unqueued {
     /// An offer for a request without padding. A crowd needs many, so they come out of the refusals'
     /// share, but only while padded questions leave that unused.
     Knock,
+}
+
+impl Party {
+    /// Who is charged for what is built for it.
+    pub(in crate::server) fn asker(self) -> Asker {
+        match self {
+            Self::Unproved => Asker::default(),
+            Self::Client(address) | Self::Cache(address) | Self::Fallback(address, _) => {
+                address.into()
+            }
+        }
+    }
 }
 
 impl Class {
