@@ -7,5 +7,4 @@ A request from the cache's own host that has the prober's header now counts as a
 **Imitations.** Anyone can send that header through the proxy, and so take that share. Requests whose last forwarded address is an authority's or a fallback's now have a second share. A proxy that doesn't set the address passes on a forged one, so they all have that one share, and a forger gains no more.
 The manual's nginx now sets it. The test is `strangers_cost_a_cache_no_test_download_if_its_proxy_says_who_asks`.
 
-**What remains.** Through a proxy that forwards no address, an imitation has the very bytes of a test, so no rule at the cache can help. Authorities would have to sign their tests, which wasn't tried.
-`a_cache_behind_a_proxy_passes_its_test_downloads_though_strangers_claim_them` is expected to fail.
+Through a proxy that forwards no address, an imitation had the very bytes of a test. So [authorities now sign their tests](strangers-imitated-the-authorities-tests.md).

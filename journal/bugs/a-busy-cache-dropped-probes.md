@@ -10,3 +10,5 @@ So a cache that starts in a crowd, or whose places forgers took first, can still
 The documents also said that the cache's own host is spared. Only its loopback addresses are, and they now say so.
 
 **Tests.** `a_herd_narrows_the_door_but_not_for_proxies_or_probers_nor_at_a_host_that_takes_uploads`, and `false_probers_take_no_true_ones_place_and_lose_their_own_once_they_stop`.
+
+[Passes](strangers-imitated-the-authorities-tests.md) have since made this proof against imitators and restarts.

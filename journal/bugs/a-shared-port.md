@@ -12,3 +12,13 @@ A tester, a model, suspected it, since [the two queues of connections](servers-w
 
 **Tried.** On Linux 7.3 I cleared the option on both sockets after `listen`, and also held a third socket on the port with no option set. The later program bound in both trials, at the wildcard address and at a narrower one. Only giving up the second queue would refuse it, and a crowd would then keep caches from an authority again.
 `a_later_program_that_asks_to_share_the_port_is_refused` is expected to fail.
+
+**Tried again.** The kernel skips its search for conflicts while the port's last socket asked to share, which is why those trials failed. So I held a fourth socket whose options are cleared after the listening has begun, and then bound and closed one more, without the option, at an address that the server doesn't cover.
+
+| The server's address | That last bind | A later program |
+|---|---|---|
+| `127.0.0.1` | At `127.0.0.9` | Refused |
+| `0.0.0.0` | At `::1` | Refused |
+| `[::]` | Fails in both families, since no address is free | Binds |
+
+The packages listen at `[::]`, so this wasn't kept. It would stop only mistakes anyway: a program of the same user can end the server, or read its keys. The packages give each server a user of its own.

@@ -133,7 +133,8 @@ Those clients turn to TCP. A router that drops such sources prevents it.
 |---|---|---|
 | Request line and headers | 16 KiB | 431 |
 | Request body | 16 KiB | 413 |
-| Time to send a whole request, to stay idle, or to acknowledge no byte of a reply | 10 s | The connection is closed |
+| Time to send a whole request, or to stay idle | 10 s | The connection is closed |
+| Time to make room for more of a reply | 10 minutes | The same |
 | Time for a reader that keeps acknowledging to make room for more | 10 minutes | The connection is closed |
 | Connections | 4,096 unless an authority sets more, and half the limit on open files | The range that holds the most loses some, whatever they are waiting for |
 | Old documents being sent as text at once | 4, and one for each /16 | The request waits, and replaces the oldest reader once that has had 5 s. If its own /16 keeps it waiting for 5 s, it gets 503 |
