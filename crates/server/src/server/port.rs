@@ -90,7 +90,7 @@ pub(super) struct DatagramSockets {
     arrivals: Mutex<Arrivals<SOCKETS>>,
     /// `None` if nobody reads the count, which costs system calls.
     pub(super) meter: Option<Meter>,
-    counted_drops: Box<[AtomicU32; SOCKETS]>,
+    counted_drops: [AtomicU32; SOCKETS],
 }
 
 /// A UDP port in use.
