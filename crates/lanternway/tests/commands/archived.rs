@@ -44,6 +44,15 @@ fn a_period_of_a_year_ago_whose_keys_have_expired_is_audited_and_explained_offli
 
 /// An archive of so many lists, with the votes of some, and the command that audits it.
 fn with_votes(lists: u64, held: impl Fn(u64) -> bool) -> (Saved, &'static str) {
+    passing_over(None, lists, held)
+}
+
+/// The same, with a chain that may leave out one list.
+fn passing_over(
+    left_out: Option<u64>,
+    lists: u64,
+    held: impl Fn(u64) -> bool,
+) -> (Saved, &'static str) {
     let saved = Saved::round(Flags::VALID, |_| {});
     let (net, mut parent) = (&saved.net, None);
     let store = Store::open(&saved.dir().join("archive"), net.network.clone()).unwrap();
@@ -57,15 +66,36 @@ fn with_votes(lists: u64, held: impl Fn(u64) -> bool) -> (Saved, &'static str) {
         );
         let mut body = net.body(Period(period), parent.as_ref(), Vec::new());
         body.votes = evidence.votes_digest();
-        let list = parent.insert(net.sign(body));
-        store.add(list).unwrap();
+        let list = net.sign(body);
+        store.add(&list).unwrap();
         if held(period) {
             store
                 .add_votes(list.id(), &binary::seal(&evidence))
                 .unwrap();
         }
+        if Some(period) != left_out {
+            parent = Some(list);
+        }
     }
     (saved, "audit chain --network network.toml --saved archive")
+}
+
+#[test]
+fn the_votes_of_a_passed_over_list_count_as_any_others() {
+    let (saved, line) = passing_over(Some(3), 5, |_| true);
+    assert_eq!(succeed(saved.dir(), line)["votes_from"], 1);
+    let files = std::fs::read_dir(saved.dir().join("archive/lists/0")).unwrap();
+    let is_it = |name: &str| name.starts_with("3-") && name.ends_with(".votes");
+    let file = (files.flatten()).find(|it| is_it(&it.file_name().to_string_lossy()));
+    let file = file.unwrap().path();
+    std::fs::write(&file, "other bytes").unwrap();
+    failed(saved.dir(), line, "votes of period 3 are damaged");
+    std::fs::remove_file(file).unwrap();
+    not_checked(saved.dir(), line, "the latest of period 3");
+    for option in ["--to 4", "--votes-from 4"] {
+        let audit = succeed(saved.dir(), &format!("{line} {option}"));
+        assert_eq!(audit["votes_from"], 4);
+    }
 }
 
 #[test]

@@ -83,7 +83,7 @@ pub async fn run(options: &source::Options, reach: &Reach, output: &Output) -> a
         oldest = parent;
     }
     check_parts(&oldest).map_err(found)?;
-    let rivals = check_rivals(&source, &walked, to).await?;
+    let rivals = check_rivals(&source, &walked, to, &mut votes).await?;
     rivals.map_err(|finding| found(finding.into()))?;
     let documents = walked.len();
     if !holes.is_empty() {
@@ -162,10 +162,12 @@ pub async fn run(options: &source::Options, reach: &Reach, output: &Output) -> a
 }
 
 /// Fails if a list that an archive has beside the chain is a twin, or shows that the chain has left out a final one.
+/// Clients used the others, so their `votes` count as the chain's do.
 async fn check_rivals(
     source: &Source<'_>,
     walked: &Walked,
     to: Option<Period>,
+    votes: &mut Votes,
 ) -> anyhow::Result<Check> {
     for period in source
         .off_chain()
@@ -193,6 +195,7 @@ async fn check_rivals(
                 parent.period
             ))));
         }
+        votes.look_for(source, &list, None)?;
     }
     Ok(Ok(()))
 }

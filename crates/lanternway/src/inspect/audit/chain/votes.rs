@@ -1,5 +1,7 @@
 //! The votes behind a chain: which of them an archive's folder has, and saving them.
 
+use std::collections::BTreeMap;
+
 use anyhow::bail;
 use lanternway_files::config::FileError;
 use lanternway_format::{Document, Period};
@@ -13,8 +15,8 @@ pub struct Votes {
     /// No votes may be lacking from this period on. An archive that began late never had its oldest lists', but only
     /// its keeper can tell that from a loss.
     expected_from: Period,
-    /// Whether an archive's folder has the votes of each list that it should, the newest first.
-    held: Vec<(Period, bool)>,
+    /// Whether an archive's folder has the votes of each list that it should.
+    held: BTreeMap<Period, bool>,
 }
 
 impl Votes {
@@ -22,11 +24,11 @@ impl Votes {
         Self {
             saved: 0,
             expected_from: Period(period.unwrap_or(0)),
-            held: Vec::new(),
+            held: BTreeMap::new(),
         }
     }
 
-    /// Call it for each list, from the newest back, with its `parent` if that is at hand.
+    /// Call it for each list, with its `parent` if that is at hand.
     pub fn look_for(
         &mut self,
         source: &Source<'_>,
@@ -56,19 +58,18 @@ impl Votes {
             ))),
             // The newest list's votes have until the next list.
             None if Some(id) == catalog.newest() => {}
-            checked => self
-                .held
-                .push((period, checked.is_some_and(|it| it.is_ok()))),
+            checked => drop((self.held).insert(period, checked.is_some_and(|it| it.is_ok()))),
         }
         Ok(())
     }
 
     /// The period from which all votes are held, if any are.
     pub fn held_from(&self) -> Check<Option<Period>> {
-        let lacking = (self.held.iter())
-            .filter(|(period, is_held)| !is_held && *period >= self.expected_from);
+        let newest_first = || self.held.iter().rev().map(|(period, it)| (*period, *it));
+        let lacking =
+            newest_first().filter(|(period, is_held)| !is_held && *period >= self.expected_from);
         match Vec::from_iter(lacking.map(|(period, _)| period))[..] {
-            [] => Ok((self.held.iter().take_while(|it| it.1).last()).map(|(period, _)| *period)),
+            [] => Ok((newest_first().take_while(|it| it.1).last()).map(|(period, _)| period)),
             ref all @ [latest, ..] => Err(NoPass::NotChecked(format!(
                 "the archive lacks the votes of {} of these lists, the latest of period {latest}; `--votes-from {}` checks the rest",
                 all.len(),
