@@ -197,14 +197,31 @@ impl Catalog {
         None
     }
 
-    /// The links that the held lists should have and don't, the oldest first.
+    /// The list of its shelf from which a new one is first stored.
+    ///
+    /// That is the nearest. But history comes backwards, and would then be one long row of deltas until the oldest list
+    /// has its snapshot. So a list that enters a run from above takes the same [strides](STRIDES) downwards.
+    pub(super) fn first_base(&self, list: DocumentId) -> Option<DocumentId> {
+        let shelved = (self.lists()).filter(|it| Shelf::of(it.period) == Shelf::of(list.period));
+        let nearest = shelved.min_by_key(|it| it.period.0.abs_diff(list.period.0))?;
+        let run = |of: DocumentId, stride: u64| of.period.0 / stride;
+        match (STRIDES.into_iter()).find(|it| run(list, *it) < run(nearest, *it)) {
+            Some(stride) => (self.since(nearest.period))
+                .take_while(|it| run(*it, stride) == run(nearest, stride))
+                .last(),
+            None => Some(nearest),
+        }
+    }
+
+    /// The links that the held lists should have and don't. The newest come first, as history does, so each is one
+    /// delta from the last.
     ///
     /// While a hole `is_filling`, each list in turn is the first after it. The snapshots and long deltas that go with
     /// that place wait, or every list would get them.
     pub(super) fn lacking_links(&self, is_filling: bool) -> impl Iterator<Item = Link> {
-        let previous = [None].into_iter().chain(self.lists().map(Some));
-        let each = self.held.iter().zip(previous).enumerate();
-        let wanted = each.flat_map(move |(place, ((&list, &parent), previous))| {
+        let previous = self.lists().rev().skip(1).map(Some).chain([None]);
+        let each = self.held.iter().enumerate().rev().zip(previous);
+        let wanted = each.flat_map(move |((place, (&list, &parent)), previous)| {
             // The second list gets a snapshot too, or a whole shelf would rest on one file.
             let far = (previous.filter(|_| place > 1)).and_then(|it| self.far_base(list, it));
             let bases = BTreeSet::from([far, previous]).into_iter();

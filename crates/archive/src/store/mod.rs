@@ -175,15 +175,14 @@ impl Store {
         })
     }
 
-    /// Stores a list durably, as a delta from the nearest that its shelf has.
+    /// Stores a list durably, as a delta from a near one of its shelf.
     pub fn add(&self, document: &Document) -> Result<(), FileError> {
         let (_turn, catalog, list) = (self.take_turn()?, self.catalog(), document.id());
         if catalog.holds(list) {
             return Ok(());
         }
-        let shelved = (catalog.lists()).filter(|it| Shelf::of(it.period) == Shelf::of(list.period));
-        let nearest = shelved.min_by_key(|it| it.period.0.abs_diff(list.period.0));
-        self.write_link(nearest.and_then(|it| self.rebuild(it)).as_ref(), document)
+        let base = catalog.first_base(list).and_then(|it| self.rebuild(it));
+        self.write_link(base.as_ref(), document)
     }
 
     /// Stores the votes behind a list, which the caller has checked.

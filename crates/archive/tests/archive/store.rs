@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -39,6 +40,23 @@ fn lists_that_came_in_any_order_are_rebuilt_exactly_after_a_restart() {
             .count()
             <= 5
     );
+}
+
+#[test]
+fn lists_that_come_backwards_are_few_deltas_from_a_snapshot_before_any_spare_is_written() {
+    let scene = Scene::new();
+    let (store, chain) = (scene.open(), scene.chain(56..=140));
+    chain.iter().rev().for_each(|it| store.add(it).unwrap());
+    let period = |name: &str| name.split('-').next().unwrap().parse::<u64>().unwrap();
+    let bases = BTreeMap::from_iter(scene.files().iter().filter_map(|file| {
+        let (list, base) = file.file_name()?.to_str()?.split_once(".from-")?;
+        Some((period(list), period(base)))
+    }));
+    let deltas = |list| std::iter::successors(bases.get(list), |it| bases.get(it)).count();
+    assert_eq!(bases.len(), chain.len() - 1);
+    assert_eq!(bases.keys().map(deltas).max(), Some(1 + 7 + 7));
+    drop(store);
+    assert_eq!(lost(&scene.open(), &chain), 0);
 }
 
 #[test]
