@@ -196,7 +196,7 @@ mod scenes {
         world.grow(2..=4);
         world.voided = Some(VoidPeriods { first, last });
         world.grow(5..=7);
-        world.void_lists = Vec::from_iter(world.chain.pop().map(|(list, _)| list));
+        world.void_lists = Vec::from_iter(world.chain.pop());
         world.voided = None;
         world.grow(8..=13);
         world.promise(1, 6);
@@ -208,7 +208,7 @@ pub struct World {
     net: TestNetwork,
     chain: Vec<(Document, Option<Evidence>)>,
     /// Only the archive has these.
-    void_lists: Vec<Document>,
+    void_lists: Vec<(Document, Option<Evidence>)>,
     /// What the votes name.
     voided: Option<VoidPeriods>,
     /// Whether the auditor's network file names it too.
@@ -275,7 +275,7 @@ impl World {
     fn grow_void(&mut self, first: u64) -> VoidPeriods {
         let (kept, last) = (self.chain.len(), first + 2);
         self.grow(first..=last);
-        self.void_lists = self.chain.drain(kept..).map(|(list, _)| list).collect();
+        self.void_lists = self.chain.split_off(kept);
         VoidPeriods {
             first: Period(first),
             last: Period(last),
@@ -318,11 +318,10 @@ impl World {
             self.net.network.clone(),
         )
         .unwrap();
-        for (list, evidence) in &self.chain {
+        for (list, evidence) in self.chain.iter().chain(&self.void_lists) {
             store.add(list).unwrap();
             (evidence.iter()).for_each(|it| store.add_votes(list.id(), &binary::seal(it)).unwrap());
         }
-        self.void_lists.iter().for_each(|it| store.add(it).unwrap());
     }
 
     /// Starts nine servers, and writes the network file that names them.
