@@ -21,5 +21,18 @@ These are simulated, with nine sources behind one link, and a start 168 lists be
 
 **The fix caused a worse loss.** A model that tested it on real processes saw a signed list that had been passed over expire behind the week's votes, which were all overdue and so came first. Each source is now asked for such a list before any votes, until it denies having one (`each_source_is_asked_for_a_passed_over_list_before_any_votes_until_it_denies_having_one`). To put it first for good would repeat hundreds of questions ahead of the votes after each outage.
 
-**What is left.** A liar that is asked first for votes in their last few periods holds them until they expire, while the other sources are busy with the next. That costs one list's votes for each liar (`a_liar_costs_a_new_archive_on_a_slow_link_not_even_the_oldest_votes`).
-Only asking three sources for each would be sure against two liars who send worthless bytes at full speed. At a load above a third the archive would then never get ahead of the expiry, so that was not built.
+**A liar still cost the oldest.** One that was asked first for votes in their last periods held them until they expired, since the other sources had passed on to the next and were busy for longer than that. Now, in the votes' last two periods, a source is called away from the latest votes if it is four times as fast as all who have been asked for them. That wastes part of one download, and nothing while the sources are honest and equally fast.
+
+A liar may instead send worthless bytes as fast as anyone. Only a further copy helps against that, so calling sources until there are two or three was built too. These are simulated as above. Each cell has how many of the first 90 lists' votes were lost, at loads of 0.1, 0.4 and 0.9.
+
+| In the last two periods | No liar | Two that trickle | Two that keep pace |
+|---|---|---|---|
+| A source is called if it outruns the others (chosen) | 0, 0, 0 | 0, 0, 0 | 1, 2, 2 |
+| Also until two have been asked | 0, 0, 35 | 0, 0, 20 | 0, 0, 30 |
+| Also until three have been asked | 0, 9, 54 | 0, 0, 46 | 0, 0, 46 |
+
+Each copy makes the next votes late, which then need copies too. So a slow link would lose dozens with no liar, to save two from liars. The second row is not even sure, since both of its sources may lie.
+
+**Test.** `a_liar_costs_a_new_archive_on_a_slow_link_not_even_the_oldest_votes`.
+
+**What is left.** Each liar that keeps pace can cost one list's votes (`a_liar_that_keeps_pace_costs_a_new_archive_not_even_the_oldest_votes`). Votes can be checked only once they are whole. Signed digests of their parts would unmask such a liar within seconds, but need a new format.

@@ -61,6 +61,7 @@ async fn ask_for_all(shared: &Shared, server: &Endpoint, is_named: bool) -> bool
             // The disk is full, so nothing else is worth fetching either.
             Ok(Some(false)) => sleep(shared.store.network().schedule().length / 2).await,
             Ok(None) => miss(true),
+            Err(_) if shared.progress().take_call(server, Instant::now()) => return true,
             Err(error) => {
                 tracing::debug!("{server}, asked for {want}: {error:#}");
                 miss(false);

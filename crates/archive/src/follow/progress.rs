@@ -34,6 +34,10 @@ pub struct Progress {
     catalog: Arc<Catalog>,
     /// Those of `catalog`.
     gaps: Vec<Gap>,
+    /// The votes among them that are about to expire, the oldest first.
+    last_chances: Vec<Want>,
+    /// The sources whose downloads are being ended for their sake.
+    called_away: BTreeSet<Endpoint>,
     searches: HashMap<Want, Search>,
     turns: Turns,
     /// How many of each source's requests have failed since it last answered one.
@@ -64,6 +68,8 @@ impl Progress {
             tick,
             catalog: Arc::default(),
             gaps: Vec::new(),
+            last_chances: Vec::new(),
+            called_away: BTreeSet::new(),
             searches: HashMap::new(),
             turns: Turns::default(),
             failures: HashMap::new(),
@@ -84,6 +90,9 @@ impl Progress {
     pub fn follow(&mut self, catalog: Arc<Catalog>) {
         if !Arc::ptr_eq(&self.catalog, &catalog) {
             self.gaps = gaps(&catalog, self.trust.network());
+            self.last_chances = (self.gaps.iter().map(|gap| gap.want))
+                .filter(|it| matches!(it, Want::VotesOf(_)) && it.is_about_to_expire(&catalog))
+                .collect();
             self.searches.retain(|want, _| !want.is_met(&catalog));
             self.catalog = catalog;
         }
@@ -153,7 +162,37 @@ impl Progress {
         (self.searches.get_mut(&want)).is_none_or(|it| {
             self.turns
                 .note_bytes(&mut it.waits, source, bytes, now, counts)
-        })
+        }) && !self.call_away(source, now)
+    }
+
+    /// Whether a source's download has ended because other votes need it. Then that is no miss, and it starts again
+    /// with what is [due](Self::due).
+    pub fn take_call(&mut self, source: &Endpoint, now: Instant) -> bool {
+        let is_called = self.called_away.remove(source);
+        if is_called {
+            self.turns.end(source, false, now);
+        }
+        is_called
+    }
+
+    /// Whether a source should leave later votes for some that are about to expire, and that nobody sends at speed.
+    /// Each source is called to them at most once.
+    fn call_away(&mut self, source: &Endpoint, now: Instant) -> bool {
+        let Some(last) = self.last_chances.last().filter(|_| self.is_chosen(source)) else {
+            return false;
+        };
+        let counts = self.holds_up(source);
+        let is_called = self.last_chances.iter().any(|want| {
+            self.searches.get_mut(want).is_some_and(|search| {
+                let may_help = |helper: &Endpoint, has: Want| {
+                    matches!(has, Want::VotesOf(it) if it.period > last.period())
+                        && !search.misses.contains_key(helper)
+                };
+                (self.turns).call_away(&mut search.waits, source, now, &counts, may_help)
+            })
+        });
+        self.called_away.extend(is_called.then(|| source.clone()));
+        is_called
     }
 
     /// Whether it is an authority, or a server that the operator has named.

@@ -3,7 +3,7 @@
 //! On a full link a further copy only divides it, but the source that has the first may be a liar who trickles. So
 //! sources join one at a time, and each waits twice as long as the last. No wait is shorter than what the source's own
 //! downloads show to be usual, so a link that is merely slow carries each item once. One that has joined and is
-//! no faster gives way again.
+//! no faster gives way again. When all are busy with later votes, one is called away to those that are about to expire.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -19,6 +19,9 @@ use super::Want;
 const SHARES: u32 = 32;
 /// After so many, nobody gives way any more. A liar's bytes may come fast and be worthless.
 const SHARES_OF_TRIALS: u32 = 15;
+
+/// Downloads that share a link differ by less than this factor, so one that is further behind is slow by itself.
+const OUTRUN_FACTOR: f64 = 4.0;
 
 #[derive(Default)]
 pub struct Turns(HashMap<Endpoint, Source>);
@@ -59,6 +62,9 @@ pub struct Waits {
     trial: Duration,
     /// Behind one to whom another has given way.
     after_trial: Duration,
+    /// When a source was last called away to it. The next to come needn't wait.
+    called: Option<Instant>,
+    tick: Duration,
 }
 
 impl Waits {
@@ -76,7 +82,17 @@ impl Waits {
             for_sender: (period * lists_left / SHARES).max(tick / 4),
             trial: period,
             after_trial: Duration::ZERO,
+            called: None,
+            tick,
         }
+    }
+}
+
+impl Request {
+    /// In bytes a second, once it has lasted long enough to tell.
+    fn speed(&self, now: Instant, tick: Duration) -> Option<f64> {
+        let (bytes, age) = (self.answer.map_or(0, |it| it.bytes), now - self.since);
+        (age >= tick).then(|| bytes as f64 / age.as_secs_f64())
     }
 }
 
@@ -95,6 +111,9 @@ impl Turns {
         counts: impl Fn(&Endpoint) -> bool,
     ) -> bool {
         let ahead = self.others(waits.want, source, counts);
+        if (waits.called).is_some_and(|call| ahead.iter().all(|it| it.since < call)) {
+            return true;
+        }
         // One that has fallen silent takes nothing of the link.
         let is_sending = |it: Answer| now - it.last < waits.trial;
         let senders = ahead
@@ -116,6 +135,39 @@ impl Turns {
                 .max(waits.after_trial),
         };
         now - waits.since >= wait
+    }
+
+    /// Whether a source should drop its download for the item of `waits`, which will expire before any may be free.
+    ///
+    /// It is the one with the latest votes, among those that `may_help` and far outrun all that `count` at the item.
+    pub fn call_away(
+        &self,
+        waits: &mut Waits,
+        source: &Endpoint,
+        now: Instant,
+        counts: impl Fn(&Endpoint) -> bool,
+        may_help: impl Fn(&Endpoint, Want) -> bool,
+    ) -> bool {
+        let tick = waits.tick;
+        if waits.called.is_some_and(|it| now - it < tick) {
+            return false;
+        }
+        let ahead = self.others(waits.want, source, &counts);
+        let outruns = |request: &Request| {
+            let is_behind = |it: &&Request| {
+                let speeds = it.speed(now, tick).zip(request.speed(now, tick));
+                speeds.is_some_and(|(theirs, own)| OUTRUN_FACTOR * theirs < own)
+            };
+            request.answer.is_some_and(|it| now - it.last < tick) && ahead.iter().all(is_behind)
+        };
+        let helpers = self.0.iter().filter_map(|(other, it)| {
+            let request = it.request.as_ref()?;
+            (counts(other) && may_help(other, request.want) && outruns(request))
+                .then_some((request.want.period(), other))
+        });
+        let is_called = helpers.max().is_some_and(|(_, helper)| helper == source);
+        waits.called = is_called.then_some(now).or(waits.called);
+        is_called
     }
 
     pub fn begin(&mut self, want: Want, source: &Endpoint, since: Instant) {

@@ -46,6 +46,11 @@ impl Want {
         self.later_lists(catalog) < HISTORY_DOCUMENTS
     }
 
+    /// Whether they may drop it before a period is over, or soon after.
+    pub fn is_about_to_expire(self, catalog: &Catalog) -> bool {
+        (HISTORY_DOCUMENTS - 2..HISTORY_DOCUMENTS).contains(&self.later_lists(catalog))
+    }
+
     fn later_lists(self, catalog: &Catalog) -> usize {
         let chain = catalog.chain();
         chain.len() - chain.partition_point(|it| it.period <= self.period())

@@ -27,6 +27,24 @@ fn delays_if_kept(
     liars: usize,
     size: impl Fn(u64) -> f64,
 ) -> Vec<Option<u32>> {
+    delays_with(Lie::Trickle, kept, end, backlog, liars, size)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lie {
+    Trickle,
+    /// Worthless bytes come as fast as anyone's, and yet are taken to leave the link free.
+    KeepPace,
+}
+
+fn delays_with(
+    lie: Lie,
+    kept: u32,
+    end: u32,
+    backlog: u32,
+    liars: usize,
+    size: impl Fn(u64) -> f64,
+) -> Vec<Option<u32>> {
     let net = network();
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path(), net.network.clone()).unwrap();
@@ -71,11 +89,15 @@ fn delays_if_kept(
                 } else if place >= liars && !is_flowing(download) {
                     continue;
                 } else if !progress.note_bytes(want, source, download.bytes, now) {
-                    progress.note_miss(want, source, false, now);
+                    if !progress.take_call(source, now) {
+                        progress.note_miss(want, source, false, now);
+                    }
                 } else {
                     if place >= liars {
                         download.left -= 1.0 / f64::from(flowing * STEPS_PER_PERIOD);
-                        download.bytes += 250_000 / flowing as usize;
+                    }
+                    if place >= liars || lie == Lie::KeepPace {
+                        download.bytes += 250_000 / flowing.max(1) as usize;
                     }
                     if download.left > 0.0 {
                         continue;
@@ -177,10 +199,18 @@ fn two_liars_cost_it_only_the_two_oldest_on_a_link_with_a_tenth_to_spare() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "votes have expired")]
 fn a_liar_costs_a_new_archive_on_a_slow_link_not_even_the_oldest_votes() {
-    assert!(
-        lost_by_a_new_archive(1, 0.4).is_empty(),
-        "votes have expired"
-    );
+    for (liars, load) in [(1, 0.4), (2, 0.4), (2, 0.9)] {
+        assert_eq!(lost_by_a_new_archive(liars, load), [0; 0]);
+    }
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "votes have expired")]
+fn a_liar_that_keeps_pace_costs_a_new_archive_not_even_the_oldest_votes() {
+    let delays = delays_with(Lie::KeepPace, HISTORY_DOCUMENTS as u32, 190, 168, 1, |_| {
+        0.4
+    });
+    assert!(delays[0].is_some(), "votes have expired");
 }
