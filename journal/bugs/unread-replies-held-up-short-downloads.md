@@ -12,4 +12,4 @@
 
 **Cost.** A long download that has to wait is made twice, and may wait for 20 s in all.
 
-**What remains.** Long replies, such as a whole list's text, are still held up. Freeing their places too would let strangers fill the memory, and taking a place from the slowest reader would cut off honest ones on thin lines. `many_ranges_that_read_no_replies_keep_nobody_waiting` is expected to fail.
+[Long replies were mended later](unread-replies-held-up-long-ones.md), and that replaced this fix and its test.

@@ -26,5 +26,5 @@ A model that tested these fixes found two more waits for a hung `evidence`, whic
 The script also showed what still waits, because it needs the folder:
 
 - An authority whose key folder or data folder hangs is silent, and says so.
-- An archive doesn't answer for the history that is on the hung disk.
+- An archive can't give the history that is on the hung disk, [and says so](../bugs/an-archive-was-silent-while-its-disk-hung.md).
 - A relay's agent answers nothing, as it reads its onion key on the thread that answers probes. It withholds probes for an unreadable key anyway.

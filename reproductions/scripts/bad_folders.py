@@ -1,6 +1,6 @@
 """One folder of each long-running program is filled, made read-only and hung in turn, while every endpoint is asked.
 
-No program may exit, or leave a request unanswered that doesn't need the folder. Each must catch up afterwards,
+No program may exit, or leave a request unanswered. Each must catch up afterwards,
 and SIGTERM must end each in a hang.
 """
 
@@ -39,8 +39,7 @@ DOWNLOADS = [
 ]
 MONITORING = ["/health", "/", "/metrics"]
 AUTHORITYS = ["/v1/status", "/v1/votes", "/?q=a", "/v1/evidence/1", "/v1/log/checkpoint"]
-ARCHIVES = ["/health", "/", "/v1/archive"]
-HISTORY = ("/v1/relays", "/v1/document/1", "/v1/totals.csv", "/v1/votes/1")
+ARCHIVES = ["/v1/relays", "/v1/document/1", "/v1/totals.csv", "/v1/votes/1", "/health", "/", "/v1/archive"]
 ALL = ("full", "read_only", "hung")
 
 
@@ -53,8 +52,6 @@ class Victim:
     period: Callable[[], int]
     # The faults through which it must stay current.
     outlasts: tuple[str, ...] = ()
-    # Requests that need the folder, and may wait while it hangs.
-    may_wait: tuple[str, ...] = ()
 
 
 @contextmanager
@@ -130,9 +127,8 @@ def lags(victim: Victim) -> bool:
 def judge(victim: Victim, fault: str) -> Iterator[str]:
     end, url = time.monotonic() + 3 * network.period_s, f"http://127.0.0.1:{network.ports.get(victim.name)}"
     while time.monotonic() < end and not processes.has_exited(victim.name):
-        for path in [*victim.may_wait, *victim.paths]:
-            may_wait = fault == "hung" and path in victim.may_wait
-            if not ask(url + path, 0.2 if may_wait else ANSWER_S)[0] and not may_wait:
+        for path in victim.paths:
+            if not ask(url + path, ANSWER_S)[0]:
                 yield f"doesn't answer {path}"
                 return
         time.sleep(0.5)
@@ -170,7 +166,7 @@ victims += [
     for folder in ["keys", "data"]
 ]
 victims += [
-    Victim("archive", "archive", ARCHIVES, archived, may_wait=HISTORY),
+    Victim("archive", "archive", ARCHIVES, archived),
     Victim("mirror", "mirror", [], written("mirror/v1/newest.txt", r" (\d+) end")),
     Victim("follow-state", "state", [], written("list.txt"), ALL),
     Victim("follow-out", "out", [], written("out/list.txt")),

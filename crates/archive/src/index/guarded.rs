@@ -9,11 +9,12 @@ use std::hash::{BuildHasher as _, RandomState};
 use std::io;
 use std::os::unix::fs::FileExt as _;
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use redb::{BackendError, StorageBackend};
 
 use crate::locked;
+use crate::store::Stalls;
 
 /// The database's page. Its files have a whole number of them.
 const BLOCK_BYTES: usize = 4096;
@@ -21,6 +22,7 @@ const BLOCK_BYTES: usize = 4096;
 #[derive(Debug)]
 pub struct GuardedFile {
     file: File,
+    stalls: Arc<Stalls>,
     hasher: RandomState,
     /// By the block's offset.
     hashes: Mutex<Hashes>,
@@ -29,11 +31,12 @@ pub struct GuardedFile {
 type Hashes = HashMap<u64, u64>;
 
 impl GuardedFile {
-    pub fn open(path: &Path) -> io::Result<Self> {
+    pub fn open(path: &Path, stalls: Arc<Stalls>) -> io::Result<Self> {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false);
         Ok(Self {
-            file: options.open(path)?,
+            file: stalls.time(|| options.open(path))?,
+            stalls,
             hasher: RandomState::new(),
             hashes: Mutex::default(),
         })
@@ -49,7 +52,7 @@ impl GuardedFile {
         let before = (offset % BLOCK_BYTES as u64) as usize;
         let mut blocks = vec![0; (before + bytes).next_multiple_of(BLOCK_BYTES)];
         let start = offset - before as u64;
-        self.file.read_exact_at(&mut blocks, start)?;
+        (self.stalls).time(|| self.file.read_exact_at(&mut blocks, start))?;
         for (at, hash) in self.hash_each(start, &blocks) {
             if *hashes.entry(at).or_insert(hash) != hash {
                 return Err(io::Error::other("the index is damaged"));
@@ -83,6 +86,7 @@ impl StorageBackend for GuardedFile {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
+        // It isn't timed, since it may write a whole shelf's pages, and no query waits for it.
         Ok(self.file.sync_data()?)
     }
 
@@ -95,7 +99,7 @@ impl StorageBackend for GuardedFile {
             blocks[before..][..data.len()].copy_from_slice(data);
             hashes.extend(self.hash_each(offset - before as u64, &blocks));
         }
-        Ok(self.file.write_all_at(data, offset)?)
+        Ok(self.stalls.time(|| self.file.write_all_at(data, offset))?)
     }
 }
 
@@ -129,7 +133,7 @@ mod tests {
         assert_eq!(unguarded.unwrap(), "egret");
         let guarded = read_damaged("guarded", |builder, path| {
             builder
-                .create_with_backend(GuardedFile::open(path).unwrap())
+                .create_with_backend(GuardedFile::open(path, Arc::default()).unwrap())
                 .unwrap()
         });
         assert!(guarded.unwrap_err().to_string().contains("is damaged"));

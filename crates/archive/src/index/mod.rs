@@ -230,7 +230,7 @@ impl Index {
     }
 
     fn open_as_it_is(&self) -> Result<Database, redb::Error> {
-        let file = GuardedFile::open(&self.path)?;
+        let file = GuardedFile::open(&self.path, self.store.stalls.clone())?;
         let mut database =
             (Database::builder().set_cache_size(CACHE_BYTES)).create_with_backend(file)?;
         // It reads every page that is in use, so the file knows from here on what each should be.

@@ -55,6 +55,17 @@ pub enum Part {
     Newest,
 }
 
+/// What a reply takes. Each kind has its own workers, so that none waits behind a dearer one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cost {
+    /// It touches no file, and so comes while the disk hangs.
+    Memory,
+    /// It reads the index.
+    Query,
+    /// It may rebuild an old list, which takes as long as many queries.
+    Download,
+}
+
 impl Route {
     pub fn of(uri: &Uri) -> Option<Self> {
         let query = || uri.query().unwrap_or("").to_owned();
@@ -87,12 +98,14 @@ impl Route {
         Some(Self::Download(part, period, digest))
     }
 
-    /// Whether it may rebuild an old list, or be megabytes long.
-    pub fn is_download(&self) -> bool {
-        matches!(
-            self,
-            Self::Download(..) | Self::Votes(..) | Self::TotalsTable(_) | Self::RelaysTable(_)
-        )
+    pub fn cost(&self) -> Cost {
+        match self {
+            Self::Style | Self::Health | Self::Summary | Self::Period(_) => Cost::Memory,
+            Self::Page(_) | Self::Relays(_) => Cost::Query,
+            Self::Download(..) | Self::Votes(..) | Self::TotalsTable(_) | Self::RelaysTable(_) => {
+                Cost::Download
+            }
+        }
     }
 
     /// Blocks. It never says that something is lacking while that may only be unreadable.

@@ -39,6 +39,9 @@ impl Summary {
         if shared.store.unreadable().is_some() {
             problems.push("it can't read some of its files, which its log names; mend the disk, or restore or remove them".into());
         }
+        if shared.store.stalls.is_hung() {
+            problems.push("its disk doesn't answer, so it can neither store nor give lists".into());
+        }
         if shared.store.was_removed() {
             problems.push("its folder or archive.toml was removed while it ran; copy a backup into the folder, and restart it".into());
         }

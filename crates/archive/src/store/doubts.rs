@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use lanternway_files::config::{self, FileError};
 use lanternway_format::Period;
 
+use super::Store;
 use super::record::{MAX_FILE_BYTES, Shelf};
-use super::{Store, paths_in};
 use crate::locked;
 
 impl Store {
@@ -32,8 +32,9 @@ impl Store {
     pub fn retry_reads(&self) {
         let unreadable = locked(&self.unreadable).clone();
         for (path, shelf) in unreadable {
+            let _use = self.stalls.begin();
             let is_readable = match path == shelf.path(&self.shelves) {
-                true => paths_in(&path).is_ok(),
+                true => self.paths_in(&path).is_ok(),
                 false => config::read_bytes(&path, MAX_FILE_BYTES).is_ok(),
             };
             if is_readable || is_gone(&path) {

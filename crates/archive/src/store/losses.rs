@@ -72,7 +72,8 @@ impl Store {
     /// A writer whose folder is gone makes it anew, so that it still gets what the authorities are about to drop.
     pub(super) fn take_turn(&self) -> Result<MutexGuard<'_, Option<File>>, FileError> {
         let mut lock = locked(&self.turn);
-        if self.is_writer && (lock.is_none() || is_gone(&self.folder.join(folder::MARKER))) {
+        let is_unmarked = || is_gone(&self.folder.join(folder::MARKER));
+        if self.is_writer && (lock.is_none() || self.stalls.time(is_unmarked)) {
             // The old one's file may still be there.
             *lock = None;
             *lock = Some(folder::claim(&self.folder, &self.network)?);
@@ -103,7 +104,7 @@ impl Store {
     pub(super) fn restore(&self, record: Record, payload: Vec<u8>) -> Result<(), FileError> {
         let path = record.path(&self.shelves);
         if self.is_writer {
-            record.write(&self.shelves, &payload)?;
+            (self.stalls).time(|| record.write(&self.shelves, &payload))?;
             tracing::warn!("{} is made again", path.display());
         } else {
             tracing::warn!("parity stands in for {}", path.display());
@@ -115,6 +116,7 @@ impl Store {
     /// As [`Record::read`], but it also finds what a reader has restored.
     pub(super) fn read_record(&self, path: &Path) -> Result<Option<(Record, Vec<u8>)>, FileError> {
         let restored = locked(&self.restored).get(path).cloned();
+        let _use = self.stalls.begin();
         restored.map_or_else(|| Record::read(&self.shelves, path), |it| Ok(Some(it)))
     }
 }

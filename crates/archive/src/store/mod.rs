@@ -9,6 +9,7 @@ mod folder;
 mod losses;
 mod parity;
 mod record;
+mod stalls;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
@@ -27,6 +28,7 @@ pub use catalog::{Catalog, Hole};
 use parity::{Content, Files};
 pub(crate) use record::Shelf;
 use record::{Link, Record};
+pub(crate) use stalls::Stalls;
 
 /// One each for the newest, a walk along the chain, the index and a reader. Each takes megabytes.
 const LISTS_AT_HAND: usize = 4;
@@ -62,6 +64,7 @@ pub struct Store {
     /// Those whose parity a reader has tried for votes that it lacks.
     searched: Mutex<BTreeSet<Shelf>>,
     was_removed: AtomicBool,
+    pub(crate) stalls: Arc<Stalls>,
 }
 
 impl Store {
@@ -101,6 +104,7 @@ impl Store {
             restored: Mutex::default(),
             searched: Mutex::default(),
             was_removed: AtomicBool::default(),
+            stalls: Arc::default(),
         };
         let mut found = BTreeSet::new();
         for shelf in store.shelves_on_disk()? {
@@ -352,7 +356,7 @@ impl Store {
 
     fn write(&self, record: Record, payload: &[u8]) -> Result<(), FileError> {
         assert!(self.is_writer, "a reader writes nothing");
-        record.write(&self.shelves, payload)?;
+        (self.stalls).time(|| record.write(&self.shelves, payload))?;
         if let Record::Votes(list) = record {
             locked(&self.unfit).remove(&list);
         }
@@ -415,13 +419,26 @@ impl Store {
 
     fn shelves_on_disk(&self) -> Result<BTreeSet<Shelf>, FileError> {
         let shelf = |path: &PathBuf| path.file_name()?.to_str()?.parse().ok().map(Shelf);
-        Ok(paths_in(&self.shelves)?.iter().filter_map(shelf).collect())
+        Ok(self
+            .paths_in(&self.shelves)?
+            .iter()
+            .filter_map(shelf)
+            .collect())
     }
 
     fn files(&self, shelf: Shelf) -> Result<Vec<PathBuf>, FileError> {
-        let mut paths = paths_in(&shelf.path(&self.shelves))?;
+        let mut paths = self.paths_in(&shelf.path(&self.shelves))?;
         paths.retain(|path| Record::may_be_at(path));
         Ok(paths)
+    }
+
+    fn paths_in(&self, folder: &Path) -> Result<Vec<PathBuf>, FileError> {
+        let _use = self.stalls.begin();
+        let paths = fs::read_dir(folder).and_then(|all| all.map(|it| Ok(it?.path())).collect());
+        match paths {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
+            paths => paths.map_err(|error| FileError::new(folder, error)),
+        }
     }
 }
 
@@ -432,12 +449,4 @@ fn apply(
 ) -> Option<UnverifiedDocument> {
     let list = lanternway_codec::decode_within(base, delta, usize::MAX).ok()?;
     (list.id() == expected).then_some(list)
-}
-
-fn paths_in(folder: &Path) -> Result<Vec<PathBuf>, FileError> {
-    let paths = fs::read_dir(folder).and_then(|all| all.map(|it| Ok(it?.path())).collect());
-    match paths {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
-        paths => paths.map_err(|error| FileError::new(folder, error)),
-    }
 }

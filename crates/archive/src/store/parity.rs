@@ -110,7 +110,8 @@ fn cover<C: Code>(
     for members in bare.chunks(MEMBERS).filter(is_due) {
         let payloads: Result<Vec<_>, _> = members.iter().map(|it| payload(store, it)).collect();
         let path = folder.join(format!("{}.{}", Digest::of_value(&members), C::KIND));
-        checked::write(&path, &binary::encode(&(members, C::of(&payloads?))))?;
+        let content = binary::encode(&(members, C::of(&payloads?)));
+        store.stalls.time(|| checked::write(&path, &content))?;
     }
     Ok(())
 }
@@ -126,7 +127,7 @@ fn groups<C: Code>(
     shelf: Shelf,
 ) -> Result<impl Iterator<Item = (Vec<(Record, Content)>, C)>, FileError> {
     let folder = shelf.path(&store.shelves);
-    let mut paths = store.note_read(shelf, &folder, super::paths_in(&folder))?;
+    let mut paths = store.note_read(shelf, &folder, store.paths_in(&folder))?;
     paths.retain(|path| path.extension().is_some_and(|kind| kind == C::KIND));
     Ok(paths
         .into_iter()
@@ -134,7 +135,7 @@ fn groups<C: Code>(
 }
 
 fn read<C: Code>(store: &Store, shelf: Shelf, path: &Path) -> Option<(Vec<(Record, Content)>, C)> {
-    let bytes = config::read_bytes(path, MAX_FILE_BYTES);
+    let bytes = (store.stalls).time(|| config::read_bytes(path, MAX_FILE_BYTES));
     let bytes = store.note_read(shelf, path, bytes).ok()?;
     let Some(content) = checked::content(&bytes) else {
         store.set_aside(path);

@@ -1,0 +1,135 @@
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tokio::time::Instant;
+
+use super::parts::PART_BYTES;
+use super::*;
+
+/// Counts how often replies are made, and how many are in memory.
+#[derive(Default)]
+struct Scene {
+    service: Arc<Service>,
+    made: Arc<AtomicUsize>,
+    alive: Arc<()>,
+}
+
+struct Counted {
+    bytes: Vec<u8>,
+    _alive: Arc<()>,
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+fn list(bytes: usize) -> Vec<u8> {
+    let mut list = vec![0; bytes];
+    for (place, part) in list.chunks_mut(PART_BYTES).enumerate() {
+        part[0] = place as u8 + 1;
+    }
+    list
+}
+
+impl Scene {
+    /// `content` is told how many replies were made before.
+    async fn ask(&self, range: u8, cost: Cost, content: fn(usize) -> Vec<u8>) -> Response<Body> {
+        let (made, alive) = (self.made.clone(), Arc::downgrade(&self.alive));
+        let work = move || {
+            let (bytes, _alive) = (
+                content(made.fetch_add(1, Relaxed)),
+                alive.upgrade().unwrap(),
+            );
+            Response::new(Bytes::from_owner(Counted { bytes, _alive }))
+        };
+        let service = self.service.clone();
+        service.answer([127, 0, range, 1].into(), cost, work).await
+    }
+
+    /// Each of these ranges asks for a long reply, and stops reading after its first part.
+    async fn unread(&self, ranges: impl IntoIterator<Item = u8>) -> Vec<Response<Body>> {
+        let mut unread = Vec::new();
+        for range in ranges {
+            let cost = [Cost::Query, Cost::Download][unread.len() % 2];
+            let mut reply = self.ask(range, cost, |_| list(PART_BYTES + 1)).await;
+            assert_eq!(reply.status(), StatusCode::OK);
+            reply.body_mut().frame().await.unwrap().unwrap();
+            unread.push(reply);
+        }
+        unread
+    }
+}
+
+async fn read(reply: Response<Body>) -> io::Result<Bytes> {
+    Ok(reply.into_body().collect().await?.to_bytes())
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_ranges_that_read_no_replies_keep_nobody_waiting() {
+    let (scene, start) = (Scene::default(), Instant::now());
+    let _unread = scene.unread([0; 4].into_iter().chain(1..100)).await;
+    assert_eq!(Arc::strong_count(&scene.alive) - 1, 32);
+    let before = scene.made.load(Relaxed);
+    for cost in [Cost::Query, Cost::Download] {
+        let long = scene.ask(0, cost, |_| list(3 * PART_BYTES)).await;
+        assert!(read(long).await.unwrap() == list(3 * PART_BYTES));
+        let short = scene.ask(0, cost, |_| list(PART_BYTES)).await;
+        assert!(read(short).await.unwrap() == list(PART_BYTES));
+    }
+    assert_eq!(scene.made.load(Relaxed), before + 4);
+    assert_eq!(start.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_reader_among_them_gets_its_whole_reply() {
+    let scene = Scene::default();
+    let mut slow = (scene.ask(0, Cost::Download, |_| list(2 * PART_BYTES + 1))).await;
+    let (mut got, mut unread) = (Vec::new(), Vec::new());
+    while let Some(part) = slow.body_mut().frame().await {
+        got.extend_from_slice(part.unwrap().data_ref().unwrap());
+        unread.push(scene.unread(1..=32).await);
+    }
+    assert!(got == list(2 * PART_BYTES + 1));
+    let length = &slow.headers()[header::CONTENT_LENGTH];
+    assert_eq!(*length, got.len().to_string());
+    assert_eq!(scene.made.load(Relaxed), 3 * 32 + 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_that_has_changed_when_it_is_made_again_is_broken_off() {
+    let scene = Scene::default();
+    let table = |made| vec![made as u8; PART_BYTES + 1];
+    let mut slow = scene.ask(0, Cost::Download, table).await;
+    slow.body_mut().frame().await.unwrap().unwrap();
+    let _unread = scene.unread(1..=32).await;
+    let error = read(slow).await.unwrap_err();
+    assert_eq!(error.to_string(), "the reply has changed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_the_disk_hangs_what_needs_it_is_refused_and_the_rest_is_answered() {
+    let scene = Scene::default();
+    let (service, asker, mut stuck) = (&scene.service, [127, 0, 0, 1].into(), Vec::new());
+    for cost in [Cost::Query, Cost::Download].repeat(2) {
+        stuck.push(service.turns[cost as usize].wait(asker).await);
+    }
+    let read_of_file = service.stalls.begin();
+    let short = |_| b"list".into();
+    let busy = scene.ask(1, Cost::Query, short);
+    assert!(timeout(Duration::from_secs(9), busy).await.is_err());
+    sleep(Duration::from_secs(1)).await;
+
+    let start = Instant::now();
+    for cost in [Cost::Query, Cost::Download] {
+        let reply = scene.ask(1, cost, short).await;
+        assert_eq!(reply.status(), StatusCode::SERVICE_UNAVAILABLE);
+        let cause = read(reply).await.unwrap();
+        assert!(cause.starts_with(b"this archive's disk doesn't answer"));
+    }
+    assert_eq!(scene.ask(1, Cost::Memory, short).await.status(), 200);
+    assert_eq!(start.elapsed(), 2 * HANG_CHECK);
+
+    drop((read_of_file, stuck));
+    assert_eq!(scene.ask(1, Cost::Download, short).await.status(), 200);
+}

@@ -1,0 +1,22 @@
+# Unread replies held up an archive's long ones
+
+**Found by** a model, [on a running archive](unread-replies-held-up-short-downloads.md).
+
+**How it showed.** Strangers in about 60 ranges who read nothing kept everyone from replies of over 768 KiB, such as a list's text, for 120 s at a time.
+
+**Cause.** Memory was bounded by 32 places, and a reply kept its place until it had been read.
+
+| Option | Verdict |
+|---|---|
+| Free the places | 512 connections could each hold a whole reply |
+| Take a place from the slowest reader | It cuts off honest readers on thin lines |
+| Write unread replies to the disk | Strangers could fill the disk that the history needs |
+| Drop an unread reply, and make it again if its reader comes back (chosen) | Nobody waits for a reader, and none is cut off |
+
+Only the last was built.
+
+**Fix.** A long reply is sent in parts of 768 KiB, and the 32 that were read last are kept whole. Any other is made again in its asker's turn, and compared by its digest. That costs the archive no more than a new request would. Lanes now bound only the work, so two kinds of place are gone.
+
+**Tests.** `many_ranges_that_read_no_replies_keep_nobody_waiting`, `a_slow_reader_among_them_gets_its_whole_reply` and `a_reply_that_has_changed_when_it_is_made_again_is_broken_off`.
+
+**Cost.** Each long reply is hashed and copied once. If 32 others are read between two of its parts it is made again, and if it is a table that a new list has changed meanwhile, it is broken off short of its stated length.
