@@ -15,15 +15,17 @@ These are simulated, with nine sources behind one link, and a start 168 lists be
 | The latest 48, and then backwards | 66 | 66 | 120 | 120 |
 | The oldest first | 0 | 2 | 0 | 2 |
 
-**Tests.** `a_new_archive_on_a_slow_link_gets_all_votes_that_were_still_kept_when_it_began` and `two_liars_cost_it_only_the_two_oldest_on_a_link_with_a_tenth_to_spare`.
+**Tests.** `a_new_archive_on_a_slow_link_gets_all_votes_that_were_still_kept_when_it_began` and `two_liars_hardly_delay_it_on_a_link_with_a_tenth_to_spare`.
 
 **Cost.** Recent votes wait behind the week's, for up to 69 periods at a load of 0.4, and 158 at 0.9. A test had demanded 60 at that load, and was replaced. No schedule can meet that without loss: within 60 periods it would have to fetch the 60 oldest and the 48 latest, which takes 97. The new test allows each list ten periods beyond what the link needs for all votes up to its own. The worst is seven.
 
 **The fix caused a worse loss.** A model that tested it on real processes saw a signed list that had been passed over expire behind the week's votes, which were all overdue and so came first. Each source is now asked for such a list before any votes, until it denies having one (`each_source_is_asked_for_a_passed_over_list_before_any_votes_until_it_denies_having_one`). To put it first for good would repeat hundreds of questions ahead of the votes after each outage.
 
-**A liar still cost the oldest.** One that was asked first for votes in their last periods held them until they expired, since the other sources had passed on to the next and were busy for longer than that. Now, in the votes' last two periods, a source is called away from the latest votes if it is four times as fast as all who have been asked for them. That wastes part of one download, and nothing while the sources are honest and equally fast.
+**A liar still cost the oldest.** One that was asked first for votes in their last periods held them until they expired, since the other sources had passed on to the next and were busy for longer than that. Now the source with the latest votes is called away to earlier ones, if it is four times as fast as all who have been asked for those.
 
-A liar may instead send worthless bytes as fast as anyone. Only a further copy helps against that, so calling sources until there are two or three was built too. These are simulated as above. Each cell has how many of the first 90 lists' votes were lost, at loads of 0.1, 0.4 and 0.9.
+At first that was done only in the votes' last two periods. Nothing was lost, but at a load of 0.9 every sixth list then wasted half a download, which used up all that the link had to spare. The test of delays caught it. So a source is also called as soon as its new download has shown its speed, when it has almost nothing to lose.
+
+A liar may instead send worthless bytes as fast as anyone. Only a further copy helps against that, so calling sources until there are two or three was built too, on that first rule. These are simulated as above. Each cell has how many of the first 90 lists' votes were lost, at loads of 0.1, 0.4 and 0.9.
 
 | In the last two periods | No liar | Two that trickle | Two that keep pace |
 |---|---|---|---|

@@ -8,8 +8,8 @@
 
 **Fix.** A download frees its place once it is made, and only one of over 768 KiB needs another until it is sent. Deltas and the usual votes are shorter than that.
 
-**Test.** `many_ranges_that_read_no_replies_hold_up_no_short_download`. The strangers were not run again on real processes.
+**Test.** `many_ranges_that_read_no_replies_keep_nobody_waiting`.
 
 **Cost.** A long download that has to wait is made twice, and may wait for 20 s in all.
 
-[Long replies were mended later](unread-replies-held-up-long-ones.md), and that replaced this fix and its test.
+[Long replies were mended later](unread-replies-held-up-long-ones.md), and that replaced this fix.

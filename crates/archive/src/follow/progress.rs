@@ -175,17 +175,26 @@ impl Progress {
         is_called
     }
 
-    /// Whether a source should leave later votes for some that are about to expire, and that nobody sends at speed.
-    /// Each source is called to them at most once.
+    /// Whether a source should leave its votes for earlier ones that nobody sends at speed, and that it hasn't missed.
+    ///
+    /// What it has got is wasted, and a link may have little to spare. So it leaves only a download that has just shown
+    /// its speed, unless the earlier votes are about to expire and its own are not.
     fn call_away(&mut self, source: &Endpoint, now: Instant) -> bool {
-        let Some(last) = self.last_chances.last().filter(|_| self.is_chosen(source)) else {
+        let is_kept = |it: &Want| matches!(it, Want::VotesOf(_)) && it.is_kept(&self.catalog);
+        let mut wants = Vec::from_iter(self.turns.asked().filter(is_kept));
+        if wants.is_empty() || !self.is_chosen(source) {
             return false;
-        };
+        }
+        wants.extend(&self.last_chances);
+        wants.sort_by_key(|it| it.period());
         let counts = self.holds_up(source);
-        let is_called = self.last_chances.iter().any(|want| {
-            self.searches.get_mut(want).is_some_and(|search| {
-                let may_help = |helper: &Endpoint, has: Want| {
-                    matches!(has, Want::VotesOf(it) if it.period > last.period())
+        let is_called = wants.into_iter().any(|want| {
+            self.searches.get_mut(&want).is_some_and(|search| {
+                let may_help = |helper: &Endpoint, has: Want, age: Duration| {
+                    let is_last_chance = |it| self.last_chances.contains(it);
+                    matches!(has, Want::VotesOf(it) if it.period > want.period())
+                        && (age < 2 * self.tick || is_last_chance(&want))
+                        && !is_last_chance(&has)
                         && !search.misses.contains_key(helper)
                 };
                 (self.turns).call_away(&mut search.waits, source, now, &counts, may_help)

@@ -3,7 +3,7 @@
 //! On a full link a further copy only divides it, but the source that has the first may be a liar who trickles. So
 //! sources join one at a time, and each waits twice as long as the last. No wait is shorter than what the source's own
 //! downloads show to be usual, so a link that is merely slow carries each item once. One that has joined and is
-//! no faster gives way again. When all are busy with later votes, one is called away to those that are about to expire.
+//! no faster gives way again. When all are busy with later votes, one is called back to those that come too slowly.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -137,16 +137,17 @@ impl Turns {
         now - waits.since >= wait
     }
 
-    /// Whether a source should drop its download for the item of `waits`, which will expire before any may be free.
+    /// Whether a source should drop its download for the item of `waits`.
     ///
-    /// It is the one with the latest votes, among those that `may_help` and far outrun all that `count` at the item.
+    /// It is the one with the latest votes, among those that far outrun all that `count` at the item, and that
+    /// `may_help`, given what they are fetching and for how long.
     pub fn call_away(
         &self,
         waits: &mut Waits,
         source: &Endpoint,
         now: Instant,
         counts: impl Fn(&Endpoint) -> bool,
-        may_help: impl Fn(&Endpoint, Want) -> bool,
+        may_help: impl Fn(&Endpoint, Want, Duration) -> bool,
     ) -> bool {
         let tick = waits.tick;
         if waits.called.is_some_and(|it| now - it < tick) {
@@ -162,12 +163,19 @@ impl Turns {
         };
         let helpers = self.0.iter().filter_map(|(other, it)| {
             let request = it.request.as_ref()?;
-            (counts(other) && may_help(other, request.want) && outruns(request))
-                .then_some((request.want.period(), other))
+            (counts(other)
+                && may_help(other, request.want, now - request.since)
+                && outruns(request))
+            .then_some((request.want.period(), other))
         });
         let is_called = helpers.max().is_some_and(|(_, helper)| helper == source);
         waits.called = is_called.then_some(now).or(waits.called);
         is_called
+    }
+
+    /// What the sources have been asked for.
+    pub fn asked(&self) -> impl Iterator<Item = Want> {
+        (self.0.values()).filter_map(|it| Some(it.request.as_ref()?.want))
     }
 
     pub fn begin(&mut self, want: Want, source: &Endpoint, since: Instant) {

@@ -169,7 +169,7 @@ fn a_liar_makes_no_votes_expire_while_a_slow_link_catches_up() {
         !delays(46, 1, |_| 0.4).contains(&None),
         "votes have expired"
     );
-    assert!(delays_if_kept(48, 100, 46, 1, |_| 0.4).contains(&None));
+    assert!(!delays_if_kept(48, 100, 46, 1, |_| 0.4).contains(&None));
 }
 
 /// Which of the first 330 lists' votes an archive never gets, if it starts a week behind.
@@ -188,10 +188,10 @@ fn a_new_archive_on_a_slow_link_gets_all_votes_that_were_still_kept_when_it_bega
 
 #[test]
 #[ignore = "long"]
-fn two_liars_cost_it_only_the_two_oldest_on_a_link_with_a_tenth_to_spare() {
+fn two_liars_hardly_delay_it_on_a_link_with_a_tenth_to_spare() {
     let delays = delays_if_kept(HISTORY_DOCUMENTS as u32, 500, 168, 2, |_| 0.9);
     // Each list's votes wait for what the link needs for all up to them, and at most ten periods more.
-    for period in 3..=330_u32 {
+    for period in 1..=330_u32 {
         let needed = period * 9 / 10 - period.saturating_sub(168);
         assert_within(needed + 10, &delays[period as usize - 1..][..1]);
     }
@@ -200,7 +200,7 @@ fn two_liars_cost_it_only_the_two_oldest_on_a_link_with_a_tenth_to_spare() {
 #[test]
 #[ignore = "long"]
 fn a_liar_costs_a_new_archive_on_a_slow_link_not_even_the_oldest_votes() {
-    for (liars, load) in [(1, 0.4), (2, 0.4), (2, 0.9)] {
+    for (liars, load) in [(1, 0.4), (2, 0.9), (1, 0.98)] {
         assert_eq!(lost_by_a_new_archive(liars, load), [0; 0]);
     }
 }
