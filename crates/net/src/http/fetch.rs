@@ -33,6 +33,15 @@ impl Transport for Fetch {
     fn connect<'a>(&'a self, _server: &'a Endpoint) -> Connecting<'a> {
         Box::pin(async { Ok(Box::new(tokio::io::SimplexStream::new_unsplit(1)) as _) })
     }
+
+    /// A browser opens only six connections to a server for all of a site's tabs. If held requests took those, polls
+    /// would wait behind them, and go on to the witnesses.
+    fn connect_to_wait<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        match ORIGIN.with(Option::is_some) {
+            true => Box::pin(async { Err(io::ErrorKind::Unsupported.into()) }),
+            false => self.connect(server),
+        }
+    }
 }
 
 /// Like [`send`](super::send), with the stream that [`Fetch`] gave.

@@ -105,7 +105,18 @@ export function inChromium({ text: network, cache, servers }: Network): void {
       setTimeout(() => route.continue().catch(() => {}), 3000);
     });
     await until(() => tab.evaluate(async () => (await client.refresh()).via !== "unchanged"));
-    assert.ok(asked.size <= 4, `${asked.size} servers were asked`);
+    assert.ok(asked.size > 0 && asked.size <= 4, `${asked.size} servers were asked`);
+  });
+
+  it("leaves no request with a server while a list is late", async () => {
+    const tab = await openTab(await startBrowser(), (await startSite(".")).url);
+    await refreshIn(tab, { network });
+    const paths: string[] = [];
+    tab.context().on("request", (it) => paths.push(new URL(it.url()).pathname));
+    // By this clock, each list is late.
+    await tab.evaluate(() => client.setClockOffset(6000).then(() => client.setDormant(false)));
+    await until(() => paths.length >= 40);
+    assert.ok(!paths.includes("/v1/watch"));
   });
 
   it("goes on while another tab keeps the database locked", async () => {
