@@ -14,6 +14,8 @@ Models that read the package found these.
 
 We later ran the package under Debian 13's systemd 257, in an emulated machine without a network card: one authority of four, a cache on port 80, all three kinds of agent, and a scanner with a hook in Node. It began on release 0.6, whose scanner measured nothing, and was upgraded. All six units then ran, the relays kept their identities, and a killed authority came back. A retired agent stayed stopped, no agent saw into `/run/tor`, and a purge kept the keys.
 
-Hiding the authority's folders had left a cache able to signal it, or to read it through `/proc`, as they had one user. Caches and agents now have users of their own. systemd gives them their folders at the next start, and `postinst` their files in `/etc/lanternway`. The authority keeps its user, so its upgrade needs no step. A model also found that `--check` refused a fresh host, whose folders only the first start made, so `postinst` makes them.
+Hiding the authority's folders had left a cache able to signal it, or to read it through `/proc`, as they had one user. Caches and agents now have users of their own. A model also found that `--check` refused a fresh host, whose folders only the first start made, so `postinst` makes them.
+
+The first form of that change gave the files to the new users during the upgrade. A model showed that running agents then lost their keys, and so `Running`, and that the pattern `relay*` took an authority's file. Restarting them from `postinst` would have undone a `--leave` that was sent from elsewhere, and failed on keys in other folders. So a unit that has run keeps its user by a drop-in, until its administrator deletes that.
 
 No test in CI boots a machine.
