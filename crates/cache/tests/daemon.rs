@@ -417,7 +417,8 @@ async fn a_cache_that_the_authorities_refuse_says_why_and_their_words_stay_text(
         let way = format!("ok: {} answers over {protocol}", cache.address);
         cache.says(&way).await;
     }
-    cache.says("ok: 1 download and").await;
+    let page = cache.says("ok: 1 download and").await;
+    assert!(page.contains(", tests included;"), "{page}");
     let page = cache.says("problem: the authorities refuse").await;
     for part in [
         "1 thing needs attention",

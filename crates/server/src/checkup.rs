@@ -155,7 +155,7 @@ impl Checkup {
     pub fn served(&self) -> Finding {
         let recent = self.recent();
         Finding::good(format!(
-            "{} download{} and {:.1} MB in the last {}; {} turned away as busy",
+            "{} download{} and {:.1} MB in the last {}, tests included; {} turned away as busy",
             recent.replies,
             if recent.replies == 1 { "" } else { "s" },
             recent.bytes as f64 / 1e6,

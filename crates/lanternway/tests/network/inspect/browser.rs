@@ -391,6 +391,10 @@ fn a_caches_page_gives_no_verdict_once_it_is_old() {
     shows("attention", "out of date");
     net.cluster.kill(&caches);
     shows("out of date", "attention");
+    browser.run("document.body.style.minHeight = '500vh'");
+    browser.run("scrollTo(0, 2 * innerHeight)");
+    let top = browser.run("document.querySelector('#headline').getBoundingClientRect().top");
+    assert_eq!(top, 0, "it has scrolled out of sight");
     let key = browser.run("document.querySelector('code').textContent");
     browser.run("getSelection().selectAllChildren(document.querySelector('code'))");
     net.cluster.start(&caches).unwrap();
