@@ -16,7 +16,7 @@ Only the last was built.
 
 **Fix.** A list that enters a run of 8 or 64 periods from above is stored from the newest list of the run above. Spare deltas are written newest first, so each is one delta from the last. That also mends what release 0.6 has fetched.
 
-With both, the 200 lists were stored after 14 s and the table came after 22 s, on three shared cores.
+With both, the 200 lists were stored after 14 s and the table came after 22 s, on three shared cores. For 500 that was 38 s and 60 s.
 
 **Test.** `lists_that_come_backwards_are_few_deltas_from_a_snapshot_before_any_spare_is_written`.
 
