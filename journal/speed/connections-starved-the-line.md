@@ -30,3 +30,13 @@ The rests were an earlier attempt, whose notes say that it made milder overloads
 **Tests.** `caches_that_are_short_of_processor_time_still_serve_half_of_a_crowd`. `caches_with_a_tenth_of_a_core_serve_nine_tenths_of_a_crowd` is expected to fail.
 
 **What went wrong at first.** A tester, a model, kept the datagrams behind from one address, and filled the kernel's queue with connections. Other ranges then waited 2 s, and some failed. Now only a connection from a range that wasn't among the last 64 makes way for datagrams: `a_flood_from_one_range_is_new_once_and_each_of_a_crowd_is`. A flood from more ranges still has that effect.
+
+**Counting ranges.** [Remembering 4,096 ranges](../bugs/attempts-on-floods-and-shut-windows.md) had made a crowd pass for a flood. Now a range is also a flood's once it has made 32 of the last 8,192 connections, which covers 256 ranges. A crowd seldom gets that many past [the door](a-door-that-drops-handshakes.md). These gave up, in simulation:
+
+| Load | Before | After |
+|---|---|---|
+| `lasting-overload` at 0.06 of a core, seeds 1 and 2 | 4,823 and 5,872 | The same |
+| The same at 0.1 | 2,448 and 5,621 | The same |
+| 60,000 clients in 40 s on two caches at 0.06 | 34,762 | 34,904 |
+
+`a_flood_from_a_hundred_ranges_is_told_from_a_crowd` shows only how the flood is classed. The lab's floods have one range, so the delay wasn't measured. This moves the limit and doesn't end it: a flood that is spread as thinly as a crowd has a crowd's very packets. `a_flood_from_a_thousand_ranges_is_told_from_a_crowd` is expected to fail.
