@@ -74,7 +74,7 @@ async fn follow(shared: &Shared, server: &Endpoint, known: &Mutex<BTreeSet<Perio
     }
 }
 
-/// The archive's newest list if the server shows that it has that too, and otherwise the server's newest.
+/// A list of the archive's latest period if the server shows that it has that too, and otherwise the server's newest.
 async fn fetch_first(shared: &Shared, server: &Endpoint) -> anyhow::Result<Option<DocumentId>> {
     let (link, same) = (&shared.replies.snapshots, &Mutex::new(None));
     let rank = match shared.progress().is_chosen(server) {
@@ -83,12 +83,15 @@ async fn fetch_first(shared: &Shared, server: &Endpoint) -> anyhow::Result<Optio
     };
     let open = || async move {
         link.room(rank).await;
-        if let Some(newest) = shared.store.catalog().newest()
-            && let Ok(Some(true)) = twins::has_same(shared, server, newest).await
-        {
-            shared.progress().note_offer(server, newest.period);
-            *locked(same) = Some(newest);
-            return Ok(None);
+        // After a split it may have either.
+        let catalog = shared.store.catalog();
+        let held = (catalog.newest()).map_or_else(Vec::new, |it| catalog.of_period(it.period));
+        for list in held {
+            if let Ok(Some(true)) = twins::has_same(shared, server, list).await {
+                shared.progress().note_offer(server, list.period);
+                *locked(same) = Some(list);
+                return Ok(None);
+            }
         }
         open_patiently(server, http::get(&path_after(None))).await
     };

@@ -32,7 +32,10 @@ impl StandIn {
             for mut stream in listener.incoming().flatten() {
                 let lines = BufReader::new(&stream).lines().map_while(Result::ok);
                 let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-                let path = head[0].split([' ', '?']).nth(1).unwrap();
+                // An asker may hang up first, as when another source was quicker.
+                let Some(path) = head.first().and_then(|it| it.split([' ', '?']).nth(1)) else {
+                    continue;
+                };
                 let body = replies.lock().unwrap().get(path).cloned();
                 let (code, body) = body.map_or((otherwise, Vec::new()), |body| (200, body));
                 let head = format!(

@@ -199,6 +199,25 @@ fn a_source_whose_signatures_show_the_list_held_is_asked_for_no_snapshot_and_one
 }
 
 #[test]
+fn a_source_that_has_the_second_list_of_a_split_is_asked_for_no_snapshot_either() {
+    let scene = Scene::new(system_time() - PERIOD * 3, Vec::new());
+    let (net, source) = (&scene.net, &scene.authorities[0]);
+    let twins = [1, 2].map(|it| net.sign(net.body(Period(2), None, vec![testing::entry(it)])));
+    let store = Store::open(&scene.folder.path().join("archive"), net.network.clone()).unwrap();
+    twins.iter().for_each(|it| store.add(it).unwrap());
+    let second = store.list(store.catalog().of_period(Period(2))[1]).unwrap();
+    drop(store);
+    let next = net.sign(net.body(Period(3), Some(&second), Vec::new()));
+    let text = second.to_text();
+    source.serve("/v1/document/2", &text[text.len().saturating_sub(4096)..]);
+    source.serve(
+        "/v1/next/2",
+        lanternway_codec::encode_from(Some(&second), &next),
+    );
+    (scene.start("")).await_json("/v1/archive", |it| it["newest"] == 3);
+}
+
+#[test]
 fn an_archive_and_an_audit_ask_a_fallback_that_only_the_list_names() {
     let (scene, fallback) = (
         Scene::new(system_time() - PERIOD * 3, Vec::new()),
