@@ -402,7 +402,12 @@ impl<'a> Source<'a> {
             Ok(Some(list))
         };
         let path = wire::document_path(period.0);
-        let twin = if let Some(archive) = &self.archive {
+        let twin = if let Some((archive, folder)) = self.archive.as_ref().zip(self.saved) {
+            // The files of void lists stay, and still prove a split.
+            let read_all =
+                || anyhow::Ok(Store::read(folder, Split::unvoided(&self.network)?.into())?);
+            let all = self.network.is_void(period).then(read_all).transpose()?;
+            let archive = all.as_ref().unwrap_or(archive);
             let lists = archive.catalog().of_period(period).into_iter();
             let mut texts = lists.filter_map(|id| Some(archive.list(id)?.to_text()));
             texts

@@ -35,9 +35,14 @@ pub struct Split {
 impl Split {
     /// Checks a list's signatures. Voiding its period undoes the list, and not the proof.
     pub fn verify(network: &Network, list: UnverifiedLean) -> anyhow::Result<LeanDocument> {
+        Ok(Trust::new(Self::unvoided(network)?).verify(list)?)
+    }
+
+    /// The network as it would be if no period were void.
+    pub fn unvoided(network: &Network) -> anyhow::Result<Network> {
         let mut file = network.file().clone();
         file.void.clear();
-        Ok(Trust::new(Network::new(file)?).verify(list)?)
+        Ok(Network::new(file)?)
     }
 
     /// Fails unless the lists are twins.

@@ -66,6 +66,20 @@ fn a_list_that_names_an_undone_voiding_can_be_merged_again() {
     assert_eq!(world.answer("merge --period 6 --saved archive"), 'P');
 }
 
+#[test]
+fn void_twins_in_an_archive_still_prove_a_split() {
+    let mut world = scenes::a_voiding();
+    let mut body = Body::clone(world.void_lists[0].0.body());
+    body.entries.clear();
+    body.commit_to_parts();
+    let twin = world.net.sign(body);
+    world.write("held", world.void_lists[0].0.to_text());
+    world.void_lists.push((twin, None));
+    world.serve();
+    world.write_archive();
+    assert_eq!(world.answer("split held --saved archive"), 'P');
+}
+
 /// An archive that stopped before the voiding has nothing that tells of it.
 #[test]
 fn void_lists_alone_break_no_receipt() {
