@@ -59,6 +59,11 @@ impl Archive {
 
 async fn keep_files(shared: Arc<Shared>) -> Infallible {
     let (store, mut scrubbed) = (&shared.store, None);
+    let lot = rand::random::<u32>() as usize;
+    shared.note(
+        "check its files",
+        block_in_place(|| store.scrub_by_lot(lot)),
+    );
     loop {
         // By the clock, so that an archive which is often restarted still gets round to its oldest shelves.
         let round = store.network().schedule().period_at(system_time()).0 as usize;

@@ -260,6 +260,14 @@ impl Store {
         self.check(shelf)
     }
 
+    /// Checks and mends the shelf that a `lot` picks. An archive that runs only at one hour of each day would otherwise
+    /// never see the rounds of some.
+    pub fn scrub_by_lot(&self, lot: usize) -> Result<(), FileError> {
+        let shelves = self.shelves_on_disk()?;
+        let shelf = shelves.iter().nth(lot % shelves.len().max(1));
+        shelf.map_or(Ok(()), |it| self.check(*it))
+    }
+
     /// Reads every file of a shelf, takes note of those that are damaged, gone or put back, and sees to their parity.
     fn check(&self, shelf: Shelf) -> Result<(), FileError> {
         let checked = self.read_and_mend(shelf);

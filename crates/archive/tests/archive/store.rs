@@ -381,3 +381,20 @@ fn the_last_files_get_parity_once_the_newest_list_has_expired_or_is_on_a_later_s
         assert_eq!(store.votes(chain[1].id()).unwrap(), b"votes");
     }
 }
+
+#[test]
+fn the_lot_of_a_start_reaches_a_shelf_that_the_rounds_of_one_hour_a_day_miss() {
+    let scene = Scene::new();
+    let (store, chain) = (scene.open(), scene.chain([1, 600, 1200]));
+    add_all(&store, &chain);
+    store.add_votes(chain[0].id(), b"votes").unwrap();
+    store.scrub(1200).unwrap();
+    let is_votes = |file: &PathBuf| file.extension().unwrap() == "votes";
+    let file = scene.files().into_iter().find(is_votes).unwrap();
+    let sound = fs::read(&file).unwrap();
+    fs::write(&file, "").unwrap();
+    (1..=7).for_each(|day| store.scrub(1200 + 24 * day).unwrap());
+    assert!(fs::read(&file).unwrap().is_empty());
+    store.scrub_by_lot(3).unwrap();
+    assert_eq!(fs::read(&file).unwrap(), sound);
+}
