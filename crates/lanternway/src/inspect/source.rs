@@ -3,16 +3,16 @@
 //! No source is trusted. One that gives something bad is named, and the next is asked.
 
 mod archived;
+mod demerits;
 mod voids;
 
 use std::{
     cell::{Cell, RefCell},
     cmp::Reverse,
-    collections::HashMap,
     fs,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -34,6 +34,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Split, table::printable};
 use archived::Pointers;
+use demerits::Demerits;
 pub use voids::{check_beside, check_clock, check_past_voidings, check_voidings};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -87,16 +88,9 @@ pub struct Source<'a> {
     named: Option<&'a Endpoint>,
     /// How long a reply that is on course may keep the link to itself.
     patience: Duration,
-    /// Those with none are asked first.
-    demerits: RefCell<HashMap<Endpoint, Demerit>>,
+    demerits: RefCell<Demerits>,
     faults: RefCell<Vec<String>>,
     pointers: RefCell<Pointers>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Demerit {
-    Overtaken,
-    Failed,
 }
 
 impl Servers {
@@ -532,7 +526,9 @@ impl<'a> Source<'a> {
                 return Ok(None);
             };
             let claim = self.servers.iter().find(|(it, _)| it == server);
+            let start = Instant::now();
             let bytes = transfer.read(limit_bytes, |_| {}).await?;
+            (self.demerits.borrow_mut()).note_body(server, start.elapsed());
             check(&bytes, claim.expect("only those are asked").1)
         };
         let mut search = Search::new(|server| async move {
@@ -543,19 +539,19 @@ impl<'a> Source<'a> {
             }
         });
         let mut order = Vec::from_iter(self.answered().cloned());
-        order.sort_by_key(|server| self.demerits.borrow().get(server).copied());
+        self.demerits.borrow().sort(&mut order);
         let found = search.exhaust(order, HEAD_START).await;
         let found = found.map(|(_, found)| found).transpose()?;
         let mut faults = Vec::new();
         for (server, error) in search.failures {
             faults.push(printable(format_args!("{server}{path}: {error:#}")));
-            self.demerits.borrow_mut().insert(server, Demerit::Failed);
+            self.demerits.borrow_mut().note_failure(server);
         }
         for server in search.open {
             if found.is_none() {
                 faults.push(format!("{server}{path}: its reply didn't end"));
             }
-            (self.demerits.borrow_mut().entry(server)).or_insert(Demerit::Overtaken);
+            self.demerits.borrow_mut().note_overtaken(server);
         }
         let is_settled = faults.is_empty() || 2 * faults.len() < self.servers.len();
         ensure!(found.is_some() || is_settled, "{}", faults.join("; "));
