@@ -443,6 +443,20 @@ fn three_authorities_end_the_search_on_a_link_that_needs_minutes() {
 }
 
 #[test]
+fn three_slow_authorities_do_not_end_the_search_on_a_fast_link() {
+    let took = |bytes_per_s| {
+        let mut net = Net::without_guards(&[Down; 2]);
+        (net.authorities, net.first_authorities) = (Some(Honest), Some(Trickling(bytes_per_s)));
+        (net.policy.datagrams, net.pulls) = (false, false);
+        let run = net.cold(0);
+        assert_eq!(run.report.outcome, Outcome::Current);
+        run.took
+    };
+    let times = [2000, 2500, 3000, 4000].map(took);
+    assert!(times.iter().all(|it| *it < 12 * SECOND), "{times:?}");
+}
+
+#[test]
 #[should_panic(expected = "too many saw it")]
 fn caches_that_all_trickle_at_two_kilobytes_show_a_new_client_to_twelve_servers() {
     let seen_by = cold_among_many(Trickling(2000), u32::MAX, true);

@@ -105,10 +105,11 @@ pub(super) fn ask(
             && guards.count() > 1
             && left < VERY_SLOW * 3 / 2
             && !doubts::is_surprising(leader, session);
-        // One of these is honest, so the update is no long lie, and no further server would send it faster.
+        // One of these is honest, so the update is no long lie. Only a full link shows that nobody would send it faster.
         let authorities = (leader.vouchers()).filter(|it| session.roster[*it].is_authority());
-        let is_settled =
-            stage == Stage::Slow && session.roster.count_among(authorities) >= AUTHORITY_WITNESSES;
+        let is_settled = is_link_full
+            && stage == Stage::Slow
+            && session.roster.count_among(authorities) >= AUTHORITY_WITNESSES;
         let is_enough = !is_guard
             && (is_settled
                 || is_believed

@@ -70,6 +70,8 @@ pub struct Net {
     pub authorities: Option<Conduct>,
     /// How many of them are silent instead.
     pub silent_authorities: usize,
+    /// What the first three that the client turns to do instead.
+    pub first_authorities: Option<Conduct>,
     pub round_trip: Duration,
     /// By default so much that the size limit stops no lie.
     pub held_bytes: usize,
@@ -147,6 +149,7 @@ impl Net {
             wanted: WANTED,
             authorities: None,
             silent_authorities: 0,
+            first_authorities: None,
             round_trip: ROUND_TRIP,
             held_bytes: 32 << 20,
             pulls: PULLS.get(),

@@ -14,6 +14,7 @@ use super::pulls::Pulled;
 use super::{AUTHORITY, Conduct, FIRST_AUTHORITY, Net, Request};
 
 const SILENT_AUTHORITY: usize = AUTHORITY - 1;
+const EARLY_AUTHORITY: usize = AUTHORITY - 2;
 use crate::mock::address;
 
 pub(super) enum Step {
@@ -36,6 +37,8 @@ pub(super) struct Wire<'a> {
     pub pulled: HashMap<LinkId, Pulled>,
     pub has_answered_datagram: bool,
     downlink_free: Duration,
+    /// The seats of the first three authorities that were turned to.
+    early_seats: HashSet<usize>,
     pub seen_by: HashSet<usize>,
     pub requests: Vec<(Duration, usize, Request)>,
     pub datagrams: usize,
@@ -59,6 +62,7 @@ impl<'a> Wire<'a> {
             pulled: HashMap::new(),
             has_answered_datagram: false,
             downlink_free: Duration::ZERO,
+            early_seats: HashSet::new(),
             seen_by: HashSet::new(),
             requests: Vec::new(),
             datagrams: 0,
@@ -216,6 +220,13 @@ impl<'a> Wire<'a> {
         let number = match number.checked_sub(FIRST_AUTHORITY.into()) {
             _ if number < self.net.conducts.len() => number,
             Some(seat) if seat < self.net.silent_authorities => SILENT_AUTHORITY,
+            Some(seat)
+                if self.net.first_authorities.is_some()
+                    && (self.early_seats.len() < 3 || self.early_seats.contains(&seat)) =>
+            {
+                self.early_seats.insert(seat);
+                EARLY_AUTHORITY
+            }
             _ => AUTHORITY,
         };
         self.links
@@ -233,6 +244,7 @@ impl<'a> Wire<'a> {
             .map(|(.., conduct)| conduct)
             .or(self.net.conducts.get(number).copied())
             .or((number == SILENT_AUTHORITY).then_some(Conduct::Silent))
+            .or((self.net.first_authorities).filter(|_| number == EARLY_AUTHORITY))
             .or(self.net.authorities)
     }
 
