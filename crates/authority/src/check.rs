@@ -51,8 +51,9 @@ pub async fn check(config_file: &Path) -> Result<(Config, Vec<String>), Error> {
     opening::restore(&network, &signer, knowledge, stored, None)?;
 
     // A start would go on without its sanctions, or without a key to sign with, which nobody intends.
-    (config.reject_files.iter().chain(&config.bad_exits_files))
-        .try_for_each(|it| id_files::check(&id_files::locate(config_file, it)))?;
+    let emptied = (config.reject_files.iter().chain(&config.bad_exits_files))
+        .filter_map(|it| id_files::check(&id_files::locate(config_file, it)).transpose())
+        .collect::<Result<Vec<_>, _>>()?;
     let schedule = network.schedule();
     let round = schedule.round_at(Clock::system().now()).max(Period(1));
     let signers = keyring.signers()?;
@@ -70,6 +71,7 @@ pub async fn check(config_file: &Path) -> Result<(Config, Vec<String>), Error> {
     let faults = (signers.into_iter().filter_map(Result::err))
         .chain(revocations.into_iter().filter_map(Result::err))
         .chain(handovers.into_iter().filter_map(Result::err))
+        .chain(emptied)
         .chain(keyring.check_names().err())
         .chain(keyring.check_own_keys().err())
         .chain((config.bandwidth_file.as_deref()).and_then(|it| BandwidthFile::load(it).err()));

@@ -20,7 +20,7 @@ use super::errand::{Errand, Reader};
 const MAX_BYTES: u64 = 8 << 20;
 
 const EMPTIED: &str =
-    "it is empty, so its last ids stay; to lift all their sanctions, leave a line with a #";
+    "it is empty, so it lifts no sanction; if it is to name nobody, give it a line with a #";
 
 /// The files of one setting.
 #[derive(Default)]
@@ -80,7 +80,7 @@ impl IdFiles {
         self.files.iter().try_for_each(|(path, file)| {
             let path = &locate(&self.config_file, path);
             file.reader.check(path)?;
-            let emptied = (file.is_blank && !file.ids.is_empty()).then_some(EMPTIED);
+            let emptied = file.is_blank.then_some(EMPTIED);
             let fault = file.fault.as_deref().or(emptied);
             fault.map_or(Ok(()), |cause| Err(FileError::new(path, cause)))
         })
@@ -88,9 +88,7 @@ impl IdFiles {
 
     /// Whether one of them may name relays that the authority has never seen there.
     pub fn is_partly_unread(&self) -> bool {
-        self.files
-            .values()
-            .any(|file| !file.has_been_good && !file.is_blank)
+        self.files.values().any(|file| !file.has_been_good)
     }
 
     pub fn add_to(&self, patterns: &mut Patterns) {
@@ -155,9 +153,13 @@ pub fn locate(config_file: &Path, named: &Path) -> PathBuf {
     config_file.with_file_name(named)
 }
 
-/// Fails unless all of the file is good.
-pub fn check(path: &Path) -> Result<(), FileError> {
-    (read(path)?.first_bad_line).map_or(Ok(()), |cause| Err(FileError::new(path, cause)))
+/// Fails unless all of the file is good. Returns a warning if it is empty.
+pub fn check(path: &Path) -> Result<Option<FileError>, FileError> {
+    let content = read(path)?;
+    match content.first_bad_line {
+        Some(cause) => Err(FileError::new(path, cause)),
+        None => Ok(content.is_blank.then(|| FileError::new(path, EMPTIED))),
+    }
 }
 
 /// It has one id on each line, and comments. Another's file may name no range: one short line could name every relay.
@@ -225,19 +227,22 @@ mod tests {
         let mut running = start();
         let line = format!("{}\n", id(1));
         for (text, ids, is_good) in [
-            ("", 0, true),
+            ("", 0, false),
             (&line, 1, true),
             ("\n", 1, false),
             ("# None", 0, true),
-            ("", 0, true),
+            ("", 0, false),
         ] {
             config::write_atomically(&paths[0], text.as_bytes()).unwrap();
-            for files in [&mut running, &mut start()] {
+            let mut restarted = start();
+            for files in [&mut running, &mut restarted] {
                 assert_eq!(named(files, &paths).len(), ids, "{text:?}");
                 assert_eq!(files.check().is_ok(), is_good, "{text:?}");
-                assert!(!files.is_partly_unread());
             }
+            // The copy may be lost, or older than what the file last named.
+            assert_eq!(restarted.is_partly_unread(), !is_good, "{text:?}");
         }
+        assert!(!running.is_partly_unread());
     }
 
     #[test]

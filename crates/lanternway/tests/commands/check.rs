@@ -156,6 +156,8 @@ fn a_file_of_ids_must_be_there_and_names_no_range() {
     succeed(dir, &line);
     fs::write(dir.join("ids"), format!("{ids}0.0.0.0/0\n")).unwrap();
     fail(dir, &line, 1, "ids: line 4: expected an id");
+    fs::write(dir.join("ids"), "").unwrap();
+    assert!(succeed(dir, &line).to_string().contains("ids: it is empty"));
 }
 
 /// Whether the server gets as far as listening.
