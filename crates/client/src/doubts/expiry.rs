@@ -37,6 +37,12 @@ impl Client {
             .await;
     }
 
+    /// Whether only a wrong clock can account for a list of this period.
+    #[doc(hidden)]
+    pub fn is_far_ahead(&self, period: Period) -> bool {
+        self.judge().is_far_ahead(period, Period(0))
+    }
+
     /// The period of a list that is held, and was seen to have expired, though it hasn't by the clock.
     pub(crate) fn disputed_expiry(&self) -> Option<Period> {
         let oldest = self.held().lists.oldest_period()?;

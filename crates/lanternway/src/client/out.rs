@@ -78,11 +78,11 @@ impl Out<'_> {
             let Ok(document) = directory.document() else {
                 return Ok(None);
             };
-            if let Some(later) = self.later_than(document) {
-                return Ok(Some(later));
-            }
+            // A later list stays, but another list's annex beside it must still go.
+            let later = self.later_than(document);
+            let document = later.as_ref().unwrap_or(document);
             // That it is there already matters on a full disk.
-            let is_there = self.has(document);
+            let is_there = later.is_some() || self.has(document);
             let is_drafted = draft.as_ref().is_some_and(|it| it.0 == document.digest());
             let has_old_annex = self.has_annex && annex.is_file() && !self.has_annex_of(document);
             if !(is_there || is_drafted || lacks_room && has_old_annex)
@@ -249,12 +249,11 @@ impl Out<'_> {
     }
 
     /// The list in the file, if it is a true one that replacing would be a step back from. The state
-    /// folder may have failed to take it, or another client may have written it.
+    /// folder may have failed to take it, or another client may have written it, who knew that the clock is slow.
     fn later_than(&self, own: &LeanDocument) -> Option<LeanDocument> {
         let (network, now) = (self.client.network(), self.client.now());
         let is_later = |it: Period| {
-            it > own.period()
-                && (network.schedule().valid_after(it)..=self.client.expiry_of(it)).contains(&now)
+            it > own.period() && now <= self.client.expiry_of(it) && !self.client.is_far_ahead(it)
         };
         self.period().filter(|period| is_later(*period))?;
         let written = self.read().filter(|it| is_later(it.period()))?;

@@ -100,6 +100,46 @@ fn a_list_in_the_file_is_not_replaced_by_an_earlier_one_or_by_itself() {
     assert!(site.list() == old.text()[..] && list.metadata().unwrap().ino() == file);
 }
 
+/// Puts a list into the file that no server has, as another client might.
+fn plant(site: &Site, period: u64) {
+    let list = (site.test).sign(site.test.body(Period(period), None, Vec::new()));
+    fs::write(site.folder.path().join("list.txt"), list.text()).unwrap();
+}
+
+#[test]
+fn a_later_list_stays_though_a_slow_clock_has_not_reached_it_unless_it_is_far_ahead() {
+    let site = Site::new(HOUR);
+    site.publish(10, 5);
+    for (planted, left) in [(11, 11), (12, 12), (13, 10)] {
+        plant(&site, planted);
+        assert_eq!(succeed(site.folder.path(), FETCH)["period"], left);
+    }
+}
+
+#[test]
+fn another_lists_annex_goes_from_beside_a_later_list() {
+    let site = Site::new(HOUR);
+    let (dir, line) = (site.folder.path(), format!("{FETCH} --annex"));
+    site.publish(9, 5);
+    assert_eq!(succeed(dir, &line)["annex"], true);
+    let entries = Vec::from_iter((20..25).map(lanternway_format::testing::entry));
+    let later = site.test.sign(site.test.body(Period(10), None, entries));
+    fs::write(dir.join("list.txt"), later.text()).unwrap();
+    assert_eq!(succeed(dir, &line)["period"], 10);
+    assert!(site.list() == later.text()[..] && !dir.join("list.txt.annex").exists());
+}
+
+#[test]
+#[should_panic(expected = "it is still there")]
+fn a_list_of_the_far_future_that_this_run_never_held_is_removed() {
+    let site = Site::new(HOUR);
+    let dir = site.folder.path();
+    site.publish(1, 5);
+    plant(&site, 30);
+    fail(dir, FETCH, 1, "expired");
+    assert!(!dir.join("list.txt").exists(), "it is still there");
+}
+
 #[test]
 fn another_lists_annex_goes_before_the_new_list_comes() {
     let site = Site::new(HOUR);
