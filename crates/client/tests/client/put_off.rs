@@ -196,6 +196,18 @@ fn places_that_the_path_forges_at_every_server_only_delay_the_list() {
 }
 
 #[test]
+fn forged_places_only_delay_the_list_though_any_one_server_takes_no_stream() {
+    for forged in [3, 30, 60].map(|it| ForgedLine(it * SECOND)) {
+        for (dead, conduct) in (0..12).flat_map(|it| [(it, Down), (it, Silent)]) {
+            let mut net = net([forged; 4], &[forged; 8]);
+            (net.authorities, net.change) = (Some(forged), Some((34 * SECOND, dead, conduct)));
+            let outcome = for_seconds(60, net).report.outcome;
+            assert_eq!(outcome, Outcome::Current, "{forged:?}, {dead} {conduct:?}");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "the forger kept the list away")]
 fn forged_places_keep_the_list_from_no_waking_of_half_a_minute() {
     let forged = ForgedLine(30 * SECOND);

@@ -50,10 +50,16 @@ impl Questions {
         }
     }
 
-    /// The path can forge a place at every server, and another when that has lapsed.
+    /// The path can forge a place at every server, and another when that has lapsed. The server that is
+    /// doubted may be down, so another is in each silence limit, until a stream has told of a line.
     pub(super) fn doubt_lines_if_due(&mut self, session: &mut Session) {
-        if self.has_place() && !self.has_doubted_lines && session.is_past(LINES_TERM) {
-            self.has_doubted_lines = self.doubt_datagrams(session);
+        let due = match self.doubted_lines {
+            None => LINES_TERM,
+            Some(last) if self.crowd.is_zero() => last + session.silence_limit(),
+            Some(_) => return,
+        };
+        if self.has_place() && session.is_past(due) && self.doubt_datagrams(session) {
+            self.doubted_lines = Some(session.now);
         }
     }
 
