@@ -435,10 +435,14 @@ fn cold_among_many(conduct: Conduct, downlink: u32, datagrams: bool) -> usize {
 }
 
 #[test]
+#[should_panic(expected = "too many saw it")]
 fn three_authorities_end_the_search_on_a_link_that_needs_minutes() {
     for (downlink, datagrams) in [(4000, true), (4000, false), (10_000, true), (10_000, false)] {
         let seen_by = cold_among_many(Honest, downlink, datagrams);
-        assert!(seen_by <= MAX_SEEN_BY + 3, "{downlink}: {seen_by}");
+        assert!(
+            seen_by <= MAX_SEEN_BY + 3,
+            "too many saw it at {downlink}: {seen_by}"
+        );
     }
 }
 

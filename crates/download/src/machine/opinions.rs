@@ -10,7 +10,6 @@ use super::lane::Lane;
 use super::offer::{Offer, STARVED_BYTES_PER_S};
 use super::outlook::{Outlook, Stage};
 use super::questions::Questions;
-use super::roster::AUTHORITY_WITNESSES;
 use super::session::{SLOW, Session, VERY_SLOW};
 
 /// How long streams may starve before more servers see the client. Liars can have as much by a promise.
@@ -105,15 +104,9 @@ pub(super) fn ask(
             && guards.count() > 1
             && left < VERY_SLOW * 3 / 2
             && !doubts::is_surprising(leader, session);
-        // One of these is honest, so the update is no long lie. Only a full link shows that nobody would send it faster.
-        let authorities = (leader.vouchers()).filter(|it| session.roster[*it].is_authority());
-        let is_settled = is_link_full
-            && stage == Stage::Slow
-            && session.roster.count_among(authorities) >= AUTHORITY_WITNESSES;
-        let is_enough = !is_guard
-            && (is_settled
-                || is_believed
-                    && (is_served || session.roster.has_heard_enough(useful.iter().copied())));
+        let is_enough = is_believed
+            && !is_guard
+            && (is_served || session.roster.has_heard_enough(useful.iter().copied()));
         if !is_turn
             || is_enough
             // The line that a refusal tells of is that for short replies.
@@ -124,16 +117,7 @@ pub(super) fn ask(
             return;
         }
         let (held, now) = (session.report.held, session.now);
-        // Fallbacks may all lie alike, so more of them could settle nothing.
-        let needs_authority = is_link_full && !is_believed && !is_guard && {
-            let witnesses = leader
-                .vouchers()
-                .filter(|it| session.roster[*it].is_witness());
-            session.roster.count_among(witnesses) >= AUTHORITY_WITNESSES
-        };
-        let authority = needs_authority.then(|| session.roster.next_authority(now));
-        let other = || session.roster.next_opinion(held, is_believed, now);
-        let Some(source) = authority.flatten().or_else(other) else {
+        let Some(source) = session.roster.next_opinion(held, is_believed, now) else {
             return;
         };
         session.budget.spend(1);

@@ -59,18 +59,6 @@ impl Roster<'_> {
         Some(self.mark_asked(id, now))
     }
 
-    /// The next authority that hasn't been asked, whatever fallbacks are left.
-    pub fn next_authority(&mut self, now: Duration) -> Option<SourceId> {
-        let sources = &self.sources;
-        let is_new = |server: &Endpoint| {
-            !(sources.iter()).any(|it| it.server.endpoint == *server && it.was_asked())
-        };
-        let authority = (self.guards).witness(&self.caches.authorities, &mut self.rng, is_new)?;
-        let id = self.add_known(&authority, false);
-        self.last_sought = now;
-        Some(self.mark_asked(id, now))
-    }
-
     /// The next guard or witness that hasn't been asked, as far as a client ever goes for one list.
     /// That is no authority unless the fallbacks have failed.
     pub fn next_unasked(&mut self, now: Duration) -> Option<SourceId> {
