@@ -12,6 +12,6 @@ In virtual time, the longest of 30 first downloads beside one to seven such liar
 
 **A forger still costs 35 s,** so an app that never runs for so long needs a mirror. An earlier stream is paid for by every true crowd. At three times the links' capacity, a stream after 15 s took the simulated p99 from 32.1 s to 34.0, and one at a random time in the first 30 s added 1.9 s.
 
-**One dead server undid the first fix,** as a second model found. The stream was opened only once, and if its server was down, no list came in 150 s. Now another server is doubted every 10 s, until a stream has told of a line. The test is `forged_places_only_delay_the_list_though_any_one_server_takes_no_stream`. A liar that claims a line on that stream still ends the doubts.
+**One dead server undid the first fix,** as a second model found. The stream was opened only once, and if its server was down, no list came in 150 s. Now another server is doubted every 10 s, until a stream has told of a line. The test is `forged_places_only_delay_the_list_though_any_one_server_takes_no_stream`. A liar that claims a line on that stream still ends the doubts. On sockets the list now comes after 45 s. At ten times the links' capacity the simulated p99 went from 102.3 s to 103.0, on one seed.
 
 The other tests are `places_that_the_path_forges_at_every_server_only_delay_the_list`, `a_lagging_witness_lets_no_forged_word_stand` and those of `put_off.rs` that begin with `false_places`.

@@ -4,9 +4,9 @@
 
 **Cause.** Three authorities ended the search for any slow update. An honest one shows that the update's length is true, and not that nobody is faster.
 
-**What failed.** I first let them end it only while the client's own link counts as full. In virtual time that took four such downloads from between 45 and 89 s to under 6 s. On sockets 21 of 44 downloads that ended still took 14 to 70 s, where all 32 of release 0.6 and all 16 of the code before the rule took under 6 s. Presumably slow sources on real streams can pass for a full link, which the simulated ones didn't.
+**What failed.** I first let them end it only while the client's own link counts as full. In virtual time that took four such downloads from between 45 and 89 s to under 6 s. On sockets 24 of 48 downloads still took 14 to 70 s or more, where those of release 0.6 and all 16 of the code before the rule took under 6 s. Presumably slow sources on real streams can pass for a full link, which the simulated ones didn't.
 
-**Fix.** The rule is undone, since two liars and one full link could hold a client by it.
+**Fix.** The rule is undone, since two liars and one full link could hold a client by it. On sockets 24 of 24 downloads now take 2.9 to 5.3 s.
 
 **Test.** `three_slow_authorities_do_not_end_the_search_on_a_fast_link`. It wouldn't notice the failed fix, so a new attempt must be tried on sockets.
 
