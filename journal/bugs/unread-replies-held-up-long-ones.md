@@ -15,10 +15,12 @@
 
 Only the last was built.
 
-**Fix.** A long reply is sent in parts of 768 KiB, and the 32 that were read last are kept whole. Any other is made again in its asker's turn, and compared by its digest. That costs the archive no more than a new request would. Lanes now bound only the work, so two kinds of place are gone.
+**Fix.** A long reply is sent in parts of 768 KiB, and 32 are kept whole. Any other is made again in its asker's turn, and compared by its digest. That costs the archive no more than a new request would. Lanes now bound only the work, so two kinds of place are gone.
 
 On real processes, 200 connections from 100 ranges asked for a list of 9.5 MB and read nothing. An honest asker got 503 after 10 s before, and the list in 0.06 s after. The archive's memory was 437 MB before, and 612 MB after, in one run of each.
 
 **Tests.** `many_ranges_that_read_no_replies_keep_nobody_waiting`, `a_slow_reader_among_them_gets_its_whole_reply` and `a_reply_that_has_changed_when_it_is_made_again_is_broken_off`.
 
-**Cost.** Each long reply is hashed and copied once, and each connection may hold a part, as it could a short reply. If 32 others are read between two of its parts it is made again, and if it is a table that a new list has changed meanwhile, it is broken off short of its stated length.
+**Cost.** Each long reply is hashed and copied once, and each connection may hold a part, as it could a short reply. A table that is made again after a new list has changed it is broken off short of its stated length.
+
+**The fix let one address do that.** At first the reply that was read longest ago gave way, and a model showed that 40 idle connections of one host broke off a slow reader's table. Now the range that holds the most gives way (`one_range_that_reads_no_replies_breaks_off_no_table`). Strangers in 32 ranges still can (`many_ranges_that_read_no_replies_break_off_no_table`), where they could keep the table from everyone before.

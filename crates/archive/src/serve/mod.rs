@@ -147,7 +147,11 @@ impl Service {
                 turn.run(work).await.map(Response::into_body)
             }
         };
-        let parts = |made| long_replies.parts(made, make_again).map_ok(Frame::data);
+        let parts = |made| {
+            long_replies
+                .parts(asker, made, make_again)
+                .map_ok(Frame::data)
+        };
         reply.map(|made| StreamBody::new(parts(made)).boxed_unsync())
     }
 

@@ -1,15 +1,17 @@
 //! Sends a long reply in parts, so that one which nobody reads costs no more memory than a short one.
 //!
-//! Only the replies that were read last are kept whole. Any other is made again when its reader wants more. So no asker
-//! waits for another to read, and no slow reader is cut off to make room.
+//! Only a few are kept whole, and the range of addresses that has the most gives way first. Any other is made again when
+//! its reader wants more. So no asker waits for another to read.
 
 use std::collections::VecDeque;
 use std::io;
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
 use futures_util::stream::{Stream, try_unfold};
 use lanternway_format::Digest;
+use lanternway_net::accept::heaviest_first;
 
 use crate::locked;
 
@@ -26,12 +28,13 @@ pub struct Made {
 
 /// The long replies that are kept whole, the latest read first.
 #[derive(Default)]
-pub struct LongReplies(Mutex<VecDeque<Weak<Whole>>>);
+pub struct LongReplies(Mutex<VecDeque<(IpAddr, Weak<Whole>)>>);
 
 type Whole = Mutex<Option<Bytes>>;
 
 struct Sending<F> {
     replies: Arc<LongReplies>,
+    asker: IpAddr,
     whole: Arc<Whole>,
     digest: Option<Digest>,
     length: usize,
@@ -55,28 +58,32 @@ impl LongReplies {
     /// The parts of a long body. They end in an error if it is made again and has changed, as a table may.
     pub fn parts<F: Fn() -> M, M: Future<Output = Option<Made>>>(
         self: &Arc<Self>,
+        asker: IpAddr,
         made: Made,
         make_again: F,
     ) -> impl Stream<Item = io::Result<Bytes>> + use<F, M> {
         let sending = Sending {
             replies: self.clone(),
+            asker,
             whole: Arc::default(),
             digest: made.digest,
             length: made.bytes.len(),
             sent: 0,
             make_again,
         };
-        self.keep(&sending.whole, made.bytes);
+        self.keep(asker, &sending.whole, made.bytes);
         try_unfold(sending, Sending::next_part)
     }
 
-    fn keep(&self, whole: &Arc<Whole>, bytes: Bytes) {
+    fn keep(&self, asker: IpAddr, whole: &Arc<Whole>, bytes: Bytes) {
         let (mut kept, new) = (locked(&self.0), Arc::downgrade(whole));
         *locked(whole) = Some(bytes);
-        kept.retain(|it| it.strong_count() > 0 && !it.ptr_eq(&new));
-        kept.push_front(new);
+        kept.retain(|(_, it)| it.strong_count() > 0 && !it.ptr_eq(&new));
+        kept.push_front((asker, new));
+        let places = (kept.iter().enumerate()).map(|(place, (asker, _))| (0, *asker, place));
         if kept.len() > WHOLE_REPLIES
-            && let Some(oldest) = kept.pop_back().and_then(|it| it.upgrade())
+            && let Some(place) = heaviest_first(places.collect()).next()
+            && let Some(oldest) = kept.remove(place).and_then(|(_, it)| it.upgrade())
         {
             *locked(&oldest) = None;
         }
@@ -101,7 +108,7 @@ impl<F: Fn() -> M, M: Future<Output = Option<Made>>> Sending<F> {
         let end = self.length.min(self.sent + PART_BYTES);
         let part = Bytes::copy_from_slice(&bytes[self.sent..end]);
         self.sent = end;
-        self.replies.keep(&self.whole, bytes);
+        self.replies.keep(self.asker, &self.whole, bytes);
         Ok(Some((part, self)))
     }
 }

@@ -44,7 +44,7 @@ impl Scene {
             Response::new(Bytes::from_owner(Counted { bytes, _alive }))
         };
         let service = self.service.clone();
-        service.answer([127, 0, range, 1].into(), cost, work).await
+        service.answer([127, range, 0, 1].into(), cost, work).await
     }
 
     /// Each of these ranges asks for a long reply, and stops reading after its first part.
@@ -94,6 +94,26 @@ async fn a_slow_reader_among_them_gets_its_whole_reply() {
     let length = &slow.headers()[header::CONTENT_LENGTH];
     assert_eq!(*length, got.len().to_string());
     assert_eq!(scene.made.load(Relaxed), 3 * 32 + 3);
+}
+
+/// A table that changes whenever it is made is read slowly, beside unread replies to these ranges.
+async fn assert_table_outlasts(ranges: impl IntoIterator<Item = u8>) {
+    let scene = Scene::default();
+    let table = |made| vec![made as u8; PART_BYTES + 1];
+    let slow = scene.ask(0, Cost::Download, table).await;
+    let _unread = scene.unread(ranges).await;
+    assert!(read(slow).await.is_ok(), "it is broken off");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_range_that_reads_no_replies_breaks_off_no_table() {
+    assert_table_outlasts([1; 40]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is broken off")]
+async fn many_ranges_that_read_no_replies_break_off_no_table() {
+    assert_table_outlasts(1..=40).await;
 }
 
 #[tokio::test(start_paused = true)]
