@@ -57,3 +57,5 @@ While a peer is silent, each authority now stores the agreed time, eight times a
 **Tests.** `one_of_the_last_six_follows_peers_that_ran_through_its_pause_and_then_rebooted` was expected to fail. It now also has a pause of a third of a period, and peers that stay off for half of one. `a_pause_lets_no_bad_time_server_take_it_a_period_ahead` guards the bound.
 
 **Cost.** Up to eight small writes a period while a peer is down. After a true pause, a bad time server that also steps three rebooting peers can bring rounds forward by less than a period. Peers that stay off for longer than the pause, or than a period, still prove nothing.
+
+A tester, a model, then found that peers which restart during the pause wrote no note, since they hear only four others and so agree on no time. Such a run now adds its own running time to the last note, which is true whatever the system clock says. The test is `it_also_follows_peers_that_restarted_early_in_its_pause`. It helps only if the last note was recent, as it is while any peer is down.

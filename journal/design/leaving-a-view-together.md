@@ -29,6 +29,17 @@ When its time in a view with a proposal is up, an authority says `Impatient` (pe
 
 The model of the agreement lets an authority ask at any time, so it covers this.
 
+## Two regressions, which a tester found
+
+A model ran the first version on real processes, with a first leader whose proposal reaches only four, and a sixth that is behind with the uploads.
+
+| The sixth | Release 0.6 served after | The first version | Cause |
+|---|---|---|---|
+| Runs release 0.6 | 8.8 and 11.9 s | 26.3 and 26.5 s | It has no timer without six votes, and leaves only on three requests, which no longer came |
+| Runs this release | 11.4 and 12.1 s | 16.1 and 16.9 s | It started a whole view of its own only when the others' time was up |
+
+I had taken the slowest one's timer for a measure of what it needs. But a peer's word comes after its prepare, so whoever hears that three are impatient soon has all that it will get. Its own time now ends a second later at most, and nobody waits for more than one further view. Load A then has 7 late lists in 40. A bad leader beside a slow sixth costs up to a second more than in release 0.6, or 2.5 s while that sixth has yet to upgrade. The tests are `one_without_six_votes_keeps_three_peers_waiting_for_a_second_at_most` and `it_waits_for_peers_that_say_nothing_for_one_more_view_at_most`.
+
 ## What remains
 
 In load B, one of the last six has 100 kbit/s, 200 to 3,600 of 3,000 relays' uploads come in the last 1 to 17 s, and the other three fail 0.2 s before the cut. If they are killed, the list was late at all six in 21 of 60 runs with trials and 1, and in 13 with 2 and 4 added. In most of the rest only the thin one served late, which is a proven limit. If they are cut off, it was 22 of 30, and then 12.

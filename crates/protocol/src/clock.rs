@@ -124,7 +124,7 @@ impl Clocks {
             pings: VecDeque::new(),
             last_ping: None,
             peers: BTreeMap::new(),
-            reached: Reached::restore(stored)?,
+            reached: Reached::restore(cx, stored)?,
             is_shared: false,
             first_shared: None,
             wrong: false,
@@ -265,10 +265,11 @@ impl Clocks {
     fn note_time(&mut self, cx: &Context, effects: &mut Effects) {
         let is_silent =
             |it: &PeerClock| it.asked + SILENT_PINGS * cx.timing.ping <= cx.now.monotonic;
-        if (cx.peers().iter()).any(|it| self.peers.get(it).is_some_and(is_silent))
-            && let Some(agreed) = self.agreed(cx)
-        {
-            self.reached.note(cx, effects, agreed);
+        let has_silent = (cx.peers().iter()).any(|it| self.peers.get(it).is_some_and(is_silent));
+        match self.agreed(cx) {
+            Some(agreed) if has_silent => self.reached.note(cx, effects, agreed),
+            Some(_) => {}
+            None => self.reached.advance(cx, effects),
         }
     }
 

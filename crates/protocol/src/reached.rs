@@ -20,15 +20,18 @@ const NOTES_IN_A_PERIOD: u32 = 8;
 
 pub(crate) struct Reached {
     own: Timestamp,
+    /// When this run made that note, or else began.
+    noted_at: Duration,
     next_note: Duration,
     /// Those that were ahead of our time when they came.
     peers: BTreeMap<PublicKey, Timestamp>,
 }
 
 impl Reached {
-    pub fn restore(stored: &Stored) -> Result<Self, StartError> {
+    pub fn restore(cx: &Context, stored: &Stored) -> Result<Self, StartError> {
         Ok(Self {
             own: records::read(stored, REACHED)?.unwrap_or(Timestamp(0)),
+            noted_at: cx.now.monotonic,
             next_note: Duration::ZERO,
             peers: BTreeMap::new(),
         })
@@ -38,8 +41,19 @@ impl Reached {
     pub fn note(&mut self, cx: &Context, effects: &mut Effects, agreed: Timestamp) {
         if self.next_note <= cx.now.monotonic && self.own(cx) < Some(agreed) {
             self.next_note = cx.after(cx.network().schedule().length / NOTES_IN_A_PERIOD);
-            self.own = agreed;
+            (self.own, self.noted_at) = (agreed, cx.now.monotonic);
             effects.store(REACHED, &agreed);
+        }
+    }
+
+    /// For a run that has heard too few peers to agree on the time. At least its own time has passed since the last note.
+    pub fn advance(&mut self, cx: &Context, effects: &mut Effects) {
+        let since = cx.now.monotonic - self.noted_at;
+        if let Some(own) = self
+            .own(cx)
+            .filter(|it| *it > Timestamp(0) && since >= cx.timing.ping)
+        {
+            self.note(cx, effects, own + since);
         }
     }
 

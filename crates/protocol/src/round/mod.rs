@@ -71,6 +71,8 @@ pub(crate) struct Round {
     requests: BTreeMap<Seat, Checked<ViewChange>>,
     /// The latest view in which each seat has said that its time is up.
     impatient: BTreeMap<Seat, View>,
+    /// Since when an honest peer's time in our view has been up.
+    awaited_since: Option<Duration>,
     /// Bodies that we merged or fetched, with the votes behind those we merged.
     bodies: BTreeMap<Digest, (UnverifiedDocument, Option<tally::Set>)>,
     /// Each with the period of our newest document when it was written, which it is coded against.
@@ -150,6 +152,7 @@ impl Round {
             proposal: None,
             requests: BTreeMap::new(),
             impatient: BTreeMap::new(),
+            awaited_since: None,
             bodies: BTreeMap::new(),
             journaled_bodies: BTreeMap::new(),
             has_merged: false,

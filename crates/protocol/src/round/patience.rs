@@ -3,7 +3,7 @@
 //! One that has asked for the next view can't commit any more, and yet that view begins only once six have asked. If one
 //! of the six is slow, its prepare and its commit would arrive in between, and be wasted, view after view. So an authority
 //! that knows of a proposal first says only that it is *impatient*, which binds nobody. It asks once six are. The view
-//! then lasts as long as the slowest that it needs, and liars can't prolong it, since six honest ones are enough.
+//! then lasts until the slowest that it needs has had its say. Liars can't prolong it, since six honest ones are enough.
 
 use std::time::Duration;
 
@@ -29,8 +29,21 @@ impl Round {
         if !effects.wait_until(end) {
             return false;
         }
-        self.leaving_since.get_or_insert(cx.now.monotonic);
+        let since = *self.leaving_since.get_or_insert(cx.now.monotonic);
+        // One of release 0.6 that lacks six votes has no timer, and would wait for our request.
         self.count_impatient(cx) >= cx.committee.quorum()
+            || effects.wait_until(since + cx.timing.view)
+    }
+
+    /// When our own time ends at the latest, if an honest peer is waiting for that.
+    ///
+    /// Its prepare came ahead of its word, so we soon have all that we will get. Any longer, and each lying leader
+    /// would cost the slowest one's view.
+    pub(super) fn awaited_until(&mut self, cx: &Context) -> Option<Duration> {
+        if self.count_impatient(cx) > cx.committee.liars() {
+            self.awaited_since.get_or_insert(cx.now.monotonic);
+        }
+        Some(self.awaited_since? + cx.timing.resend)
     }
 
     fn knows_of_proposal(&self, cx: &Context) -> bool {
@@ -40,7 +53,7 @@ impl Round {
     }
 
     /// The seats whose time in our view is up. Release 0.6 says so only by asking for a later one.
-    pub(super) fn count_impatient(&self, cx: &Context) -> usize {
+    fn count_impatient(&self, cx: &Context) -> usize {
         let view = self.progress.view;
         let is_impatient = |seat: &Seat| {
             self.impatient.get(seat).is_some_and(|it| *it >= view)

@@ -64,11 +64,8 @@ impl Round {
         }
         let view = self.progress.view;
         // The first leader can't propose without six votes, so its time starts only when we hold
-        // six, or once an honest peer is waiting for our time to end.
-        let is_awaited = self.count_impatient(cx) > cx.committee.liars();
-        if self.view_since.is_none()
-            && (view > View::FIRST || is_awaited || self.has_votes_for_a_leader(cx))
-        {
+        // six.
+        if self.view_since.is_none() && (view > View::FIRST || self.has_votes_for_a_leader(cx)) {
             self.view_since = Some(cx.now.monotonic);
             effects.emit(Event::View {
                 period: self.period(),
@@ -93,7 +90,11 @@ impl Round {
             end = end.map(|end| end.max(cx.after(earliest.since(cx.now.wall))));
         }
         self.view_ends = end;
-        if (end.max(prolonged)).is_some_and(|end| self.runs_out(cx, effects, end)) {
+        let ends = end.max(prolonged).into_iter().chain(self.awaited_until(cx));
+        if ends
+            .min()
+            .is_some_and(|end| self.runs_out(cx, effects, end))
+        {
             self.request_view(cx, effects, view.next());
         }
     }
@@ -212,6 +213,7 @@ impl Round {
         if new_view.view() > self.progress.view {
             (self.proposal, self.view_since, self.leaving_since) = (None, None, None);
             self.trials.clear();
+            self.awaited_since = None;
         }
         self.progress.view = new_view.view();
         self.progress.new_view = Some(new_view);

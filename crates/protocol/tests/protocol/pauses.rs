@@ -93,6 +93,22 @@ fn one_of_the_last_six_follows_peers_that_ran_through_its_pause_and_then_reboote
 }
 
 #[test]
+fn it_also_follows_peers_that_restarted_early_in_its_pause() {
+    let mut nine = Nine::without(&[], |_| 0);
+    nine.wait(PERIOD);
+    (6..9).for_each(|seat| nine.stop(seat));
+    nine.wait(PERIOD);
+    let paused = nine.hosts[0].node.take();
+    (1..6).for_each(|seat| start_again(&mut nine, seat, false));
+    nine.heal();
+    nine.hosts[0].node = paused;
+    nine.pause(0, 3 * PERIOD);
+    (1..6).for_each(|seat| start_again(&mut nine, seat, true));
+    nine.heal();
+    assert_six_are_on_time(&mut nine);
+}
+
+#[test]
 fn a_pause_lets_no_bad_time_server_take_it_a_period_ahead() {
     let mut nine = paused_before_peers_reboot(3 * PERIOD, Duration::ZERO, PERIOD);
     nine.wait(5 * PERIOD);

@@ -385,7 +385,7 @@ fn impatient() -> (Rig, Digest, Message) {
     rig.assert_after(2 * VIEW - GRACE / 2, |rig| {
         count!(rig.sent(1), Message::Impatient(_)) > 0
     });
-    rig.wait(VIEW);
+    rig.wait(GRACE);
     let word = find!(rig.sent(1), word @ Message::Impatient(_) => word).unwrap();
     (rig, document, word)
 }
@@ -412,13 +412,19 @@ fn it_still_commits_there_when_a_slow_peers_prepare_comes() {
 }
 
 #[test]
-fn one_without_six_votes_starts_its_time_once_three_peers_are_waiting_for_it() {
+fn one_without_six_votes_keeps_three_peers_waiting_for_a_second_at_most() {
     let (.., word) = impatient();
     let mut rig = Rig::voting();
     (1..=2).for_each(|seat| rig.hear(seat, word.clone()).unwrap());
     rig.wait(2 * VIEW);
     rig.hear(3, word).unwrap();
-    rig.assert_after(VIEW, |rig| rig.has_asked_for_view(1));
+    rig.assert_after(RESEND, |rig| rig.has_asked_for_view(1));
+}
+
+#[test]
+fn it_waits_for_peers_that_say_nothing_for_one_more_view_at_most() {
+    let (mut rig, ..) = impatient();
+    rig.assert_after(VIEW - GRACE / 2, |rig| rig.has_asked_for_view(1));
 }
 
 #[test]
