@@ -1,12 +1,13 @@
 //! Pieces of the scripts that several tests play.
 
 /// What a liar that votes and then stalls keeps back.
-pub const STEPS: [&str; 7] = [
+pub const STEPS: [&str; 8] = [
     "Propose",
     "ClaimP",
     "ClaimC",
     "ClaimD",
     "ViewChange",
+    "Impatient",
     "Published",
     "Part",
 ];
