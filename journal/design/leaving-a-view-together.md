@@ -40,6 +40,8 @@ A model ran the first version on real processes, with a first leader whose propo
 
 I had taken the slowest one's timer for a measure of what it needs. But a peer's word comes after its prepare, so whoever hears that three are impatient soon has all that it will get. Its own time now ends a second later at most, and nobody waits for more than one further view. Load A then has 7 late lists in 40. A bad leader beside a slow sixth costs up to a second more than in release 0.6, or 2.5 s while that sixth has yet to upgrade. The tests are `one_without_six_votes_keeps_three_peers_waiting_for_a_second_at_most` and `it_waits_for_peers_that_say_nothing_for_one_more_view_at_most`.
 
+A test of the monitor, with one line of 25 kbit/s, had also begun to fail: six copies of the requests reached that line before it could ask. Only the view's leader now sends them at once to those who haven't asked, and the others do at their next repeat.
+
 ## What remains
 
 In load B, one of the last six has 100 kbit/s, 200 to 3,600 of 3,000 relays' uploads come in the last 1 to 17 s, and the other three fail 0.2 s before the cut. If they are killed, the list was late at all six in 21 of 60 runs with trials and 1, and in 13 with 2 and 4 added. In most of the rest only the thin one served late, which is a proven limit. If they are cut off, it was 22 of 30, and then 12.

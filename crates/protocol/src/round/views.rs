@@ -237,16 +237,21 @@ impl Round {
 
     /// Whether to pass the six requests on to this peer, since liars may have sent theirs to us alone.
     ///
-    /// Nine such copies each way take a thin link for most of a view. A peer that has asked for the view gets the honest
-    /// requests as we did, and the proposal brings all six. So unless it leads, it gets them only if the view drags on.
+    /// Nine such copies each way take a thin link for most of a view. A peer gets the honest requests as we did, and the
+    /// proposal brings all six. So only the leader gets them at once, and passes them to those who haven't asked. Others
+    /// do that when they next repeat themselves, and tell everyone if the view drags on.
     fn may_lack_new_view(&self, cx: &Context, peer: &PublicKey) -> bool {
         let (Some(seat), view) = (cx.committee.seat_of(peer), self.progress.view) else {
             return false;
         };
-        let request = self.claims.get(Step::ViewChange, seat);
+        let (request, leader) = (
+            self.claims.get(Step::ViewChange, seat),
+            self.leader(cx, view),
+        );
         let drags_on = |since| cx.now.monotonic >= since + cx.timing.view;
         request.is_none_or(|it| it.claim.view() < view)
-            || seat == self.leader(cx, view) && self.proposal.is_none()
+            && (cx.seat() == Some(leader) || self.view_since.is_some())
+            || seat == leader && self.proposal.is_none()
             || self.view_since.is_some_and(drags_on)
     }
 

@@ -88,7 +88,7 @@ fn it_enters_a_view_on_six_requests_for_that_view_and_not_five() {
     assert_eq!(entered(&rig), None);
     rig.hear_requests(6..=6, 1);
     assert_eq!(entered(&rig).unwrap().view(), View(1));
-    assert_eq!(count!(rig.sent(8), Message::NewView(_)), 1);
+    assert_eq!(count!(rig.sent(rig.leader(1)), Message::NewView(_)), 1);
     assert_eq!(
         count!(
             rig.events(),
@@ -113,7 +113,7 @@ fn it_never_goes_back_to_an_earlier_view_nor_starts_one_again() {
         rig.hear(1, Message::NewView(rig.new_view(view, None)))
             .unwrap();
     }
-    assert_eq!(count!(rig.sent(1), Message::NewView(_)), 1);
+    assert_eq!(count!(rig.sent(rig.leader(2)), Message::NewView(_)), 1);
     rig.hear_good_proposal();
     assert_eq!(count!(rig.sent(1), Message::Claim(_)), 0);
 }
@@ -428,12 +428,14 @@ fn it_waits_for_peers_that_say_nothing_for_one_more_view_at_most() {
 }
 
 #[test]
-fn a_views_six_requests_go_at_once_only_to_its_leader_and_to_those_who_have_not_asked() {
+fn a_views_six_requests_go_to_its_leader_at_once_and_then_to_those_who_have_not_asked() {
     let mut rig = Rig::voting();
     rig.hear_requests(1..=5, 1);
     let has_them = |rig: &Rig, seat| count!(rig.sent(seat), Message::NewView(_)) > 0;
-    let told = Vec::from_iter((1..=8).filter(|seat| has_them(&rig, *seat)));
-    assert_eq!(told, [rig.leader(1), 6, 7, 8]);
+    let told = |rig: &Rig| Vec::from_iter((1..=8).filter(|seat| has_them(rig, *seat)));
+    assert_eq!(told(&rig), [rig.leader(1)]);
+    rig.wait(RESEND);
+    assert_eq!(told(&rig), [rig.leader(1), 6, 7, 8]);
     rig.wait(VIEW + RESEND);
     assert!(has_them(&rig, 1));
 }
