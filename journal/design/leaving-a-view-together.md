@@ -42,8 +42,23 @@ I had taken the slowest one's timer for a measure of what it needs. But a peer's
 
 A test of the monitor, with one line of 25 kbit/s, had also begun to fail: six copies of the requests reached that line before it could ask. Only the view's leader now sends them at once to those who haven't asked, and the others do at their next repeat.
 
+## Fresh seeds
+
+The 40 seeds above chose the rules, and flattered them. These are late lists in load A, with 80 seeds that were run only at the end.
+
+| | The first 40 | 80 others |
+|---|---|---|
+| Before any change | 13 | 31 |
+| The first version | 5 | 24 |
+| With the wait bounded | 7 | 27 |
+| With only the leader passing requests on at once, as it stands | 12 | 32 |
+
+So load A is late about as often as it was, and the last change may have cost what the others gained. What stands is seed 9560, and load B below: with the three cut off, 14 of 30 runs are late at all six, where 22 were.
+
 ## What remains
 
-In load B, one of the last six has 100 kbit/s, 200 to 3,600 of 3,000 relays' uploads come in the last 1 to 17 s, and the other three fail 0.2 s before the cut. If they are killed, the list was late at all six in 21 of 60 runs with trials and 1, and in 13 with 2 and 4 added. In most of the rest only the thin one served late, which is a proven limit. If they are cut off, it was 22 of 30, and then 12.
+Load A needs a burst and a failed leader beside four or five thin links, and has no test yet.
+
+In load B, one of the last six has 100 kbit/s, 200 to 3,600 of 3,000 relays' uploads come in the last 1 to 17 s, and the other three fail 0.2 s before the cut. If they are killed, the list was late at all six in 21 of 60 runs with trials and 1, and in 13 with 2 and 4 added. In most of the rest only the thin one served late, which is a proven limit. If they are cut off, it was 22 of 30, and then 12. Those are figures of the first version.
 
 Of those 13 and 12, all but two and one have the three first leaders among the failed. That takes 10.6 s on sound links, and the thin one needs about a second for each of the four steps that are left. `a_burst_beside_a_thin_sixth_and_three_dead_leaders_delays_only_its_own_serving` is expected to fail.
