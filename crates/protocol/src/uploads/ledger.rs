@@ -64,7 +64,7 @@ pub(crate) struct Ledger {
     /// What a certificate or a document has just overtaken. The origin takes these out, and refuses those
     /// that it has open.
     pub(super) overtaken: BTreeMap<Digest, u32>,
-    /// The keys that we have just refused as too frequent. The origin takes these out too.
+    /// The keys that we have just found to be too frequent. The origin takes these out too.
     pub(super) too_frequent: BTreeSet<Fingerprint>,
     unfinished: Unfinished,
     pub probes: Probes,
@@ -210,7 +210,16 @@ impl Ledger {
             return Err(UploadError::Rejected);
         }
         let key = revisions::key(descriptor);
-        let place = self.revisions.place(cx, descriptor, source.is_renewal())?;
+        let place = self.revisions.place(cx, descriptor, source.is_renewal());
+        let is_new = |it: &Entry| it.profile.revision < profile.revision;
+        if place.is_err()
+            && part == Part::Peer
+            && !self.revisions.is_taken(&key)
+            && cx.listed(profile).is_none_or(is_new)
+        {
+            self.note_revision(id, |it| it.add_overtaken(profile.revision));
+        }
+        let place = place?;
         let overtaken_by = self.revisions.overtaken_by(&key);
         if let Some(known) = overtaken_by.filter(|_| part == Part::Origin) {
             return Err(UploadError::Revision { known });
@@ -318,10 +327,18 @@ impl Ledger {
         if moves_in {
             self.crowding.count(profile.address());
         }
-        self.new_revisions.entry(id).or_default().add(descriptor);
+        self.note_revision(id, |it| it.add(descriptor));
         self.budgets.spend(change);
         self.book(cx, effects, descriptor, change, source);
         Ok(Admitted::Now)
+    }
+
+    fn note_revision(&mut self, id: Fingerprint, note: impl FnOnce(&mut NewRevisions)) {
+        let revisions = self.new_revisions.entry(id).or_default();
+        note(revisions);
+        if revisions.may_be_too_many_elsewhere() {
+            self.too_frequent.insert(id);
+        }
     }
 
     fn probe(

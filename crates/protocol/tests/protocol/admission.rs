@@ -254,11 +254,18 @@ fn sixteen_revisions_of_a_relay_may_wait_to_be_listed() {
 
 #[test]
 fn a_relay_that_used_its_revisions_elsewhere_meanwhile_is_told_so() {
-    for (elsewhere, cause) in [(15, UploadError::NoQuorum), (16, UploadError::TooOften)] {
+    let cases = [(15, UploadError::NoQuorum), (16, UploadError::TooOften)];
+    let in_any_order = |it: (u32, UploadError)| [(it.clone(), false), (it, true)];
+    for ((elsewhere, cause), are_reversed) in cases.into_iter().flat_map(in_any_order) {
         let mut rig = crate::senders::unanswered(2);
         let ticket = rig.post([&rig.revision(1, 2)])[0];
         for revision in 0..elsewhere {
-            rig.accepts(&rig.revision(1, 3 + revision));
+            let revision = if are_reversed {
+                30 - revision
+            } else {
+                3 + revision
+            };
+            rig.accepts(&rig.revision(1, revision));
         }
         rig.wait(millis(11_000));
         assert_eq!(rig.world.replies.remove(&ticket), Some(Err(cause)));
