@@ -48,9 +48,12 @@ fn waits(rules: &Rules, body: &Body) -> bool {
 /// opens again, so that to be early gains nobody the guards, and a flood that comes now gains no more than it would
 /// have by coming in time.
 fn was_missed(rules: &Rules, body: &Body) -> bool {
-    let since = rules.documents_since_founding();
+    // The founding's own height moves with each opening, and a founder's doesn't.
+    let first = body.relays().map(|it| it.listed_since).min();
+    let documents = FOUNDING_WAIT_DOCUMENTS + u64::from(FOUNDING_DOCUMENTS.default);
     is_ours_to_decide(rules, body)
-        && since.is_some_and(|it| (1..=FOUNDING_WAIT_DOCUMENTS).contains(&it))
+        && !rules.is_founding()
+        && first.is_some_and(|it| body.height.since(it) <= documents)
         && ranges(body, Entry::is_usable) > 2 * ranges(body, |it| rules.age(Some(it)) == u32::MAX)
 }
 

@@ -89,6 +89,10 @@ fn a_new_nickname_or_contact_costs_a_quarter_of_its_length_even_in_a_farewell() 
         long.standing = standing;
         assert_eq!(charge(&listed, long.clone()).prefix_bytes, 3 + 64);
     }
+    let other = edited(0, |it| it.contact = "b".parse().ok());
+    let waiting = [(&other, Charge::default())];
+    let beside_another = budgets.price(Some(&with_it), &waiting, &long);
+    assert_eq!(beside_another.charge, Charge::default());
     let without = edited(0, |it| it.standing = Standing::Leaving);
     for farewell in [long.clone(), without] {
         assert_eq!(charge(&with_it, farewell), Charge::default());

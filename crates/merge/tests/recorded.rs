@@ -258,16 +258,18 @@ fn a_vote_names_at_most_sixteen_runs_of_void_periods() {
     assert_eq!([16, 17].map(is_read), [true, false]);
 }
 
+/// These relays come in one list, each in a wide range of its own.
+fn join(world: &mut World, relays: std::ops::Range<u32>) {
+    let at = |relay| format!("127.{}.0.1:1", relay % 100 + 1).parse().ok();
+    let mut all = Vec::from_iter(relays.map(|it| world.upload(it, |new| new.ipv4 = at(it))));
+    all.sort_by_key(SignedDescriptor::digest);
+    world.step(1, UP, &Vec::from_iter(&all));
+}
+
 /// Relays in twenty wide ranges found a network, and so many lists later some come in other ranges. Are those founders?
 fn are_latecomers_founders(version: Version, documents_late: u32, ranges: u32) -> bool {
     let mut world = World::new([]);
     world.only = Some(version);
-    let join = |world: &mut World, relays: std::ops::Range<u32>| {
-        let at = |relay| format!("127.{}.0.1:1", relay % 100 + 1).parse().ok();
-        let mut all = Vec::from_iter(relays.map(|it| world.upload(it, |new| new.ipv4 = at(it))));
-        all.sort_by_key(SignedDescriptor::digest);
-        world.step(1, UP, &Vec::from_iter(&all));
-    };
     join(&mut world, 0..20);
     for _ in 0..documents_late {
         world.step(1, UP, &[]);
@@ -295,4 +297,21 @@ fn the_founding_opens_again_if_most_ranges_have_missed_it() {
 fn so_it_does_for_those_that_come_after_eight_days() {
     let are_founders = are_latecomers_founders(Version::NEWEST, 200, 21);
     assert!(are_founders, "only the first are guards");
+}
+
+#[test]
+fn a_party_that_has_opened_it_once_gains_no_more_time_by_that() {
+    let mut world = World::new([]);
+    world.only = Some(Version::NEWEST);
+    for (documents_late, relays) in [(0, 0..20), (100, 20..41), (100, 41..99)] {
+        for _ in 0..documents_late {
+            world.step(1, UP, &[]);
+        }
+        join(&mut world, relays);
+    }
+    world.step(1, UP, &[]);
+    assert_eq!(
+        [20, 41].map(|it| world.age_of(it) == u32::MAX),
+        [true, false]
+    );
 }

@@ -82,8 +82,14 @@ impl Agent {
     }
 
     fn is_ahead(&self, revision: u32) -> bool {
-        (self.clock.now())
-            .is_some_and(|now| revision > now.revision.saturating_add(self.margin_s()))
+        self.clock.now().is_some_and(|now| {
+            let latest = now.revision.saturating_add(self.margin_s());
+            let lead_s = now.revision.saturating_sub(revision::at(now.time));
+            let step_s = whole_seconds(revision::lead_of(1));
+            // One of a void time is ahead by the lead that it was signed under, and looks nearly a step old by today's.
+            (latest.checked_sub(revision))
+                .is_none_or(|age_s| age_s < lead_s && age_s % step_s > step_s / 2)
+        })
     }
 
     /// The last period whose list shows only farewells from before the start.

@@ -276,3 +276,9 @@ async fn it_passes_no_farewell_in_a_list_that_its_first_receipt_does_not_cover()
         () = operate => assert_eq!(world.signed(), [0, 1]),
     }
 }
+
+/// The authorities' clocks were an hour ahead when it was signed, and those periods have been voided since.
+#[tokio::test(start_paused = true)]
+async fn an_agent_that_was_cut_off_yields_to_a_farewell_of_a_void_time() {
+    assert!(yields_to::<3600>(1).await);
+}

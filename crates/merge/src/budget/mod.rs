@@ -224,7 +224,11 @@ impl Budgets {
         let replaced = earlier.iter().map(|(profile, _)| Some(*profile));
         let prices = (replaced.chain([old])).map(|old| self.vocabulary.delta_bytes(old, profile));
         let bytes = prices.max().unwrap_or(0);
-        let known = earlier.iter().map(|(profile, _)| *profile).chain(old);
+        // A farewell from another machine can only copy the list.
+        let waiting = earlier
+            .iter()
+            .filter(|_| profile.standing != Standing::Leaving);
+        let known = waiting.map(|(profile, _)| *profile).chain(old);
         let annex_bytes = known.map(|old| cost::annex_bytes(old, profile));
         let annex_bytes = annex_bytes.max().filter(|_| old.is_some()).unwrap_or(0);
         let drawn: u32 = earlier.iter().map(|(_, paid)| paid.allowance_bytes).sum();
