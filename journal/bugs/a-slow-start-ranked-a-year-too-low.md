@@ -14,6 +14,8 @@ A model that tested the agent found it on real processes. Release 0.6 doesn't ha
 
 **Fix.** Any later command that has a receipt would have barred the first upload. So its receipt shows that the start can be ranked with the lead, and the agent reports only the second. Keys whose revisions are ahead already uploaded twice in this way.
 
-**Test.** `after_a_slow_start_it_has_its_starts_rank_under_the_lead_once_a_receipt_allows_that`.
+Another model broke the first build in two ways. An origin repeats a receipt, which proves nothing about the time since, so the agent adds only the lead that it had been told when it signed. And a voiding in its file may have got its lead after the start, so the file no longer counts at all. That leaves one rule: a start has only the lead that was told at once, or that a receipt allows.
 
-**Cost.** One more upload after such a start.
+**Tests.** `after_a_slow_start_it_has_its_starts_rank_under_the_lead_once_a_receipt_allows_that`, `a_receipt_allows_only_the_lead_that_had_been_told_when_it_signed` and `after_a_slow_start_it_takes_no_lead_from_its_file`.
+
+**Cost.** One more upload after each slow start, in a network that has had a voiding. From an empty folder, it must first see its key's last upload in a list.

@@ -30,8 +30,11 @@ pub(crate) fn record(version: Version, network: &Network, old: &Body, body: &mut
             && body.height < first.after(FOUNDING_WAIT_DOCUMENTS)
             && waits(&rules, body)
     });
-    if body.founding_waits_since.is_some() || version >= Version::V8 && was_missed(&before, body) {
+    if body.founding_waits_since.is_some() {
         start = body.height.next();
+    } else if version >= Version::V8 && was_missed(&before, body) {
+        // It ends with this document, so that no budget is lifted.
+        start = (body.height.next()).before(before.get(FOUNDING_DOCUMENTS).into());
     }
     // A founding that is made shorter moves up, so that those who have come in it stay founders.
     let [was, is] = [before, rules].map(|it| it.get(FOUNDING_DOCUMENTS));
@@ -44,8 +47,8 @@ fn waits(rules: &Rules, body: &Body) -> bool {
     is_ours_to_decide(rules, body) && ranges(body, Entry::is_usable) < FOUNDING_RANGES
 }
 
-/// Whether most ranges have come after the founding, and before anyone could have grown old enough for `Guard`. It then
-/// opens again, so that to be early gains nobody the guards, and a flood that comes now gains no more than it would
+/// Whether most ranges have come after the founding, and before anyone could have grown old enough for `Guard`. All who
+/// are there then become founders, so that to be early gains nobody the guards, and a flood that comes now gains no more than it would
 /// have by coming in time.
 fn was_missed(rules: &Rules, body: &Body) -> bool {
     // The founding's own height moves with each opening, and a founder's doesn't.

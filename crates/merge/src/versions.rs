@@ -22,7 +22,7 @@ pub enum Version {
     /// Those of release 0.6. They too add only what readers of earlier releases carry unread.
     V7 = 7,
     /// Those of release 0.7. A relay keeps its place on a crowded address through an outage, the annex
-    /// remembers voidings and revocations, and a founding that most ranges have missed opens again.
+    /// remembers voidings and revocations, and a founding that most ranges have missed takes them in.
     V8 = 8,
 }
 

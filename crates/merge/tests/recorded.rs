@@ -275,9 +275,8 @@ fn are_latecomers_founders(version: Version, documents_late: u32, ranges: u32) -
         world.step(1, UP, &[]);
     }
     join(&mut world, 20..20 + ranges);
-    for _ in 0..4 {
-        world.step(1, UP, &[]);
-    }
+    let rules = Rules::after(&world.test.network, Some(world.parent.unverified_body()));
+    assert!(!rules.lifts_rates());
     join(&mut world, 100..101);
     assert_eq!([0, 100].map(|it| world.age_of(it)), [u32::MAX, 1]);
     world.age_of(20) == u32::MAX

@@ -37,10 +37,12 @@ const LEAP: u32 = 64;
 pub(super) struct Order {
     /// When its command started, at the earliest that the authorities' answers have put it.
     pub start: Option<AuthoritiesTime>,
-    /// Whether it reached them at its start, and how many voidings there had been by then.
+    /// Whether it reached them at its start, and how many voidings it knows to have come by then.
     pub outset: Option<(bool, u32)>,
     /// The lead that may have been added since then.
     later_lead_s: u32,
+    /// What that was when it last signed.
+    signed_lead_s: u32,
     /// Above each revision that its key is known to have signed.
     least: u32,
     /// The first that it signed.
@@ -131,10 +133,10 @@ impl Agent {
         let order = &mut self.order;
         order.own.clear();
         let is_ahead = own.revision > now.saturating_add(margin_s + 1);
-        // That lead may as well be older than earlier commands. The receipt shows that no later one has any, so
-        // the start can now be ranked with it.
-        let led = (order.start.filter(|_| order.later_lead_s > 0))
-            .map(|it| it.revision.saturating_add(order.later_lead_s));
+        // That lead may as well be older than earlier commands. The receipt shows that no later one had any when this
+        // was signed, so the start can now be ranked with the lead of that moment.
+        let led = (order.start.filter(|_| order.signed_lead_s > 0))
+            .map(|it| it.revision.saturating_add(order.signed_lead_s));
         let leap = match own.standing {
             Standing::Retired => None,
             _ if is_ahead => own.revision.checked_add(LEAP),
@@ -181,16 +183,15 @@ impl Agent {
             }
             outcome => outcome,
         }?;
-        // A voiding since the start must not lift it above later commands. Its file is from before the start.
+        // A voiding since the start must not lift it above later commands. After a slow start that may be any, even one in its file.
         let step_s = whole_seconds(revision::lead_of(1));
         let told = heard
             .time
             .revision
             .saturating_sub(revision::at(heard.time.time))
             / step_s;
-        let filed = whole_seconds(revision::lead(self.trust.network())) / step_s;
         let is_prompt = whole_seconds(age) <= self.margin_s();
-        let outset = (is_prompt, if is_prompt { told } else { filed });
+        let outset = (is_prompt, if is_prompt { told } else { 0 });
         let since = told.saturating_sub(self.order.outset.get_or_insert(outset).1);
         self.order.later_lead_s = since * step_s;
         // A link may return in the middle of a question, and the start must not pass the commands since.
@@ -229,6 +230,7 @@ impl Agent {
         }
         sleep(wait.unwrap_or_default()).await;
         self.order.first.get_or_insert(revision);
+        self.order.signed_lead_s = self.order.later_lead_s;
         self.order.own.push(revision);
         // Nothing counts on from a leap that has no receipt, or it would go further than the next command's leap.
         if self.order.leap != Some(revision) {

@@ -282,3 +282,35 @@ async fn it_passes_no_farewell_in_a_list_that_its_first_receipt_does_not_cover()
 async fn an_agent_that_was_cut_off_yields_to_a_farewell_of_a_void_time() {
     assert!(yields_to::<3600>(1).await);
 }
+
+/// Its file may be newer than the lead at its start, under which a later farewell was signed.
+#[tokio::test(start_paused = true)]
+async fn after_a_slow_start_it_takes_no_lead_from_its_file() {
+    let mut world = World::new();
+    let mut file = world.net.network.file().clone();
+    let (first, last) = (Period(900), Period(900));
+    file.void = vec![lanternway_format::VoidPeriods { first, last }];
+    world.net.network = Arc::new(lanternway_format::Network::new(file).unwrap());
+    assert!(yields_in::<30>(world, 1).await);
+}
+
+/// A voiding comes between its tries, and its origin then repeats a receipt from before a later farewell.
+#[tokio::test(start_paused = true)]
+async fn a_receipt_allows_only_the_lead_that_had_been_told_when_it_signed() {
+    let mut before = World::new();
+    before.script = |_, _| BUSY;
+    let mut after = before.clone();
+    (after.script, after.lead_s) = (|_, _| GOOD, revision::lead_of(1).as_secs() as u32);
+    let (earlier, later) = (before.clone(), after.clone());
+    let description = testing::descriptor(0, system_time()).into();
+    let agent = mock::bare_agent(&before.net, description, move |seat, path, body| {
+        let is_early = earlier.start.1.elapsed() < 20 * SECOND;
+        if is_early { &earlier } else { &later }.reply(seat, path, body)
+    });
+    let report = |event: Event<'_>| match event {
+        Event::Acknowledged(..) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    agent.run(|| None, report).await;
+    assert_eq!(after.signed(), [0]);
+}

@@ -86,7 +86,7 @@ impl World {
         Response::new(Full::from(told.sign(network, signer, &nonce)))
     }
 
-    fn reply(&self, seat: u16, path: &str, body: Bytes) -> Option<mock::Reply> {
+    pub fn reply(&self, seat: u16, path: &str, body: Bytes) -> Option<mock::Reply> {
         self.reached.contains(&seat).then_some(())?;
         if let Some((nonce, member)) = mock::time_question(path) {
             let Some(member) = member else {
