@@ -51,6 +51,8 @@ pub(crate) struct Ledger {
     revisions: Revisions,
     pub signatures: Signatures,
     new_revisions: BTreeMap<Fingerprint, NewRevisions>,
+    /// The new ones that came to us only after a higher one. Peers that had them in order have counted them.
+    belated: BTreeMap<Fingerprint, BTreeSet<u32>>,
     retirements: Retirements,
     /// The uploads that change nothing, which we have taken as the origin since the newest document.
     restatements: BTreeSet<(Fingerprint, Digest)>,
@@ -148,6 +150,7 @@ impl Ledger {
             signatures,
             revisions,
             new_revisions: BTreeMap::new(),
+            belated: BTreeMap::new(),
             retirements: Retirements::default(),
             restatements: BTreeSet::new(),
             crowding: Crowding::new(budgets.rules()),
@@ -217,7 +220,8 @@ impl Ledger {
             && !self.revisions.is_taken(&key)
             && cx.listed(profile).is_none_or(is_new)
         {
-            self.note_revision(id, |it| it.add_overtaken(profile.revision));
+            self.belated.entry(id).or_default().insert(profile.revision);
+            self.note_frequency(id);
         }
         let place = place?;
         let overtaken_by = self.revisions.overtaken_by(&key);
@@ -327,16 +331,16 @@ impl Ledger {
         if moves_in {
             self.crowding.count(profile.address());
         }
-        self.note_revision(id, |it| it.add(descriptor));
+        self.new_revisions.entry(id).or_default().add(descriptor);
+        self.note_frequency(id);
         self.budgets.spend(change);
         self.book(cx, effects, descriptor, change, source);
         Ok(Admitted::Now)
     }
 
-    fn note_revision(&mut self, id: Fingerprint, note: impl FnOnce(&mut NewRevisions)) {
-        let revisions = self.new_revisions.entry(id).or_default();
-        note(revisions);
-        if revisions.may_be_too_many_elsewhere() {
+    fn note_frequency(&mut self, id: Fingerprint) {
+        let accepted = self.new_revisions.get(&id).copied().unwrap_or_default();
+        if accepted.are_too_many_with(self.belated.get(&id).map_or(0, BTreeSet::len)) {
             self.too_frequent.insert(id);
         }
     }
@@ -451,6 +455,7 @@ impl Ledger {
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
         self.restatements.clear();
         self.new_revisions.clear();
+        self.belated.clear();
         self.too_frequent.clear();
         self.unfinished.handle_document();
         self.turns.handle_document(cx.height());

@@ -1,7 +1,5 @@
 //! What a relay's signing key may upload while its identity key is offline.
 
-use std::collections::BTreeSet;
-
 use lanternway_format::{
     DescriptorError, RelayCertificate, RelayCertificateError, SignedDescriptor,
 };
@@ -25,27 +23,21 @@ pub(super) fn check(cx: &Context, descriptor: &SignedDescriptor) -> Result<(), U
 }
 
 /// The revisions of one relay that we have accepted since the newest document.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct NewRevisions {
     count: usize,
     /// The highest that any of their keys may sign.
     reach: u32,
-    /// Those that came to us after a higher one. Peers that had them in order have counted them.
-    overtaken: BTreeSet<u32>,
 }
 
 impl NewRevisions {
     /// The first under a later key has room of its own, which a thief of an earlier key can't use up.
-    pub fn has_room_for(&self, descriptor: &SignedDescriptor) -> bool {
+    pub fn has_room_for(self, descriptor: &SignedDescriptor) -> bool {
         self.count < MAX_WAITING_REVISIONS * (1 + usize::from(reach(descriptor) > self.reach))
     }
 
-    pub fn may_be_too_many_elsewhere(&self) -> bool {
-        self.count + self.overtaken.len() > MAX_WAITING_REVISIONS
-    }
-
-    pub fn add_overtaken(&mut self, revision: u32) {
-        self.overtaken.insert(revision);
+    pub fn are_too_many_with(self, more: usize) -> bool {
+        self.count + more > MAX_WAITING_REVISIONS
     }
 
     pub fn add(&mut self, descriptor: &SignedDescriptor) {
