@@ -4,8 +4,6 @@ A model found that a server cut a reader whose TCP window stayed shut for 10 s.
 
 **Cause.** `TCP_USER_TIMEOUT`, which was meant to keep strangers from holding replies in memory. [We had argued](waits-of-downloads-that-stay.md) that it was needed, and that was wrong: a stranger who reads a little every nine seconds already had ten minutes for each write. So it cut only honest readers and dead ones.
 
-**Fix.** The option is gone, and the ten minutes hold for all. What bounds strangers is the table of connections, which evicts the heaviest range first, and [the shares of memory](one-stranger-took-the-room-for-resumed-downloads.md).
+**Attempt.** We took the option out, so that the ten minutes held for all. A model then showed that one reader whose link died in the middle of an old text kept its whole range from those texts, since the range's one turn was freed only by that timeout. Every vanished client also kept its place in the table of connections. That is worse than the old fault and takes only an ordinary one, so the change is undone.
 
-**Cost.** A client that vanishes in mid-reply keeps its place in that table for ten minutes, unless it is full. It holds no place in line. Once a reply's last bytes are with the kernel, the connection is closed after 10 s as before, and the kernel goes on trying by its own limits.
-
-**Test.** `a_reader_whose_window_stays_shut_is_not_cut_off`.
+**Still open.** Whatever a reply holds must first be given up when its reader stalls. `a_reader_whose_window_stays_shut_is_not_cut_off` is expected to fail.

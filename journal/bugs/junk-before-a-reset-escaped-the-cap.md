@@ -6,11 +6,11 @@ A tester, a model, sent a capped cache 1,000 requests with 60 kB behind each, an
 
 **Fix.** Each connection's sum is now also taken from the kernel (`tcpi_bytes_received`, and the segments in and out), and the larger of the two counts. So it no longer matters how a connection ends. The old reckoning stays, since behind a proxy the kernel sees loopback's long packets. Datagrams that a full socket drops are counted too, from `SO_MEMINFO`.
 
-**Tests.** `bytes_that_are_unread_at_a_reset_are_counted` and `datagrams_that_a_full_socket_drops_are_counted`.
+**Tests.** `bytes_that_are_unread_at_a_reset_are_counted` and `datagrams_that_a_full_socket_drops_are_counted_and_as_no_more_than_they_were`.
 
 **Cost.** With a cap, one more system call for each read of a datagram socket, and Linux 4.2 or later.
 
-**Not chosen.** The kernel tells no length for a dropped datagram, or for a segment that came twice. Counting each as a full one would let 41 bytes spend 1,500 of the cap. So a dropped datagram has the mean length of those read beside it, and such a segment counts as its headers.
+**Not chosen.** The kernel tells no length for a dropped datagram, or for a segment that came twice. Counting each as a full one would let 41 bytes spend 1,500 of the cap. So both count as their headers. We first gave a dropped datagram the mean length of those read beside it. A model then had 73 MB counted as 10 GB, by one long datagram beside many with bad checksums, and closed a cache in seven seconds.
 
 ## Packets for a closed port
 

@@ -33,7 +33,7 @@ const SPARED_ONE_IN: usize = 2;
 /// How many connections are accepted before those already open get a turn.
 const ACCEPTS_IN_A_ROW: usize = 32;
 const NO_ROOM_PAUSE: Duration = Duration::from_millis(5);
-/// A reader has this many times the patience to make room for one more write.
+/// A reader that keeps moving has this many times the patience to make room for one more write.
 /// Its reply stays in memory meanwhile, so it can't be for ever.
 const DRAINING_PATIENCE: u32 = 60;
 const NOT_WAITING: u64 = u64::MAX;
@@ -91,7 +91,7 @@ impl PeerWait {
         self.since_ms.store(self.age_ms(), Relaxed);
     }
 
-    /// Says whether it waits for room in a full socket, for which it has far longer.
+    /// Says whether it waits for room in a socket whose own timeout cuts a peer that reads nothing.
     pub fn set_draining(&self, is_draining: bool) {
         self.is_draining.store(is_draining, Relaxed);
     }

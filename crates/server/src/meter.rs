@@ -133,11 +133,11 @@ impl Meter {
     }
 
     /// Counts the datagrams that a full socket has dropped, beyond the `counted` ones. The kernel doesn't say how long they
-    /// were, so they pass for as long as those that were read beside them.
-    pub(crate) fn count_drops(&self, socket: &impl AsFd, counted: &AtomicU32, each_bytes: usize) {
+    /// were, and any guess would let a stranger spend more than it sends, so only their headers count.
+    pub(crate) fn count_drops(&self, socket: &impl AsFd, counted: &AtomicU32) {
         if let Ok([.., drops]) = getsockopt(socket, MemoryInfo) {
             let new = drops.wrapping_sub(counted.swap(drops, Relaxed));
-            self.add((new as usize).saturating_mul(each_bytes + UDP_HEADER_BYTES));
+            self.add((new as usize).saturating_mul(UDP_HEADER_BYTES));
         }
     }
 

@@ -230,11 +230,9 @@ impl DatagramSockets {
         let count = state.recv(socket.into(), buffers, slots).unwrap_or(0);
         batch.count += count;
         if let Some(meter) = self.meter.as_ref().filter(|_| count > 0) {
-            let lengths = slots[..count].iter().map(|slot| slot.len);
-            lengths.clone().for_each(|it| meter.count_datagrams(it));
+            (slots[..count].iter()).for_each(|slot| meter.count_datagrams(slot.len));
             // A socket that has dropped any is full, so a read always follows.
-            let mean_bytes = lengths.sum::<usize>() / count;
-            meter.count_drops(socket, &self.counted_drops[index], mean_bytes);
+            meter.count_drops(socket, &self.counted_drops[index]);
         }
     }
 

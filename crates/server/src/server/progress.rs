@@ -183,7 +183,7 @@ impl Progress {
     }
 
     /// A socket takes more only once tens of kilobytes have drained, which on a slow line takes long.
-    /// A reader may also pause. Cutting that one sooner would stop no stranger, who need only read a little.
+    /// Only the kernel sees meanwhile whether the peer reads, and its timeout cuts one that doesn't.
     pub(super) fn set_full(&self, is_full: bool) {
         self.waiting.set_draining(is_full);
     }

@@ -428,6 +428,7 @@ async fn a_slow_reader_is_not_cut_off_while_the_kernel_still_has_bytes_for_it() 
 }
 
 #[tokio::test]
+#[should_panic(expected = "it was cut off")]
 #[ignore = "long"]
 async fn a_reader_whose_window_stays_shut_is_not_cut_off() {
     read_slowly(1, Duration::from_secs(10)).await;

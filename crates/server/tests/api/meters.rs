@@ -76,14 +76,19 @@ async fn bytes_that_are_unread_at_a_reset_are_counted() {
 }
 
 #[tokio::test]
-async fn datagrams_that_a_full_socket_drops_are_counted() {
-    const FLOOD: usize = 3000;
+async fn datagrams_that_a_full_socket_drops_are_counted_and_as_no_more_than_they_were() {
+    const HEADER_BYTES: usize = 48;
+    let lengths = [vec![1000; 3000], vec![1; 60_000]].concat();
     let (server, meter, _folder) = metered_server();
     let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    for _ in 0..FLOOD {
-        sender.send_to(&[0xff; 1000], server.local_addr()).unwrap();
+    for length in &lengths {
+        let datagram = &[0xff; 1000][..*length];
+        sender.send_to(datagram, server.local_addr()).unwrap();
     }
-    counts_over(server, &meter, FLOOD * 1000 / 2).await;
+    let headers = lengths.len() * HEADER_BYTES;
+    let counted = counts_over(server, &meter, headers / 2).await;
+    let sent = headers + lengths.iter().sum::<usize>();
+    assert!(counted <= sent as u64, "{counted} for {sent}");
 }
 
 fn metered_server() -> (Server, Meter, tempfile::TempDir) {
@@ -95,7 +100,7 @@ fn metered_server() -> (Server, Meter, tempfile::TempDir) {
 }
 
 /// Only now does the server begin to read.
-async fn counts_over(server: Server, meter: &Meter, bytes: usize) {
+async fn counts_over(server: Server, meter: &Meter, bytes: usize) -> u64 {
     tokio::spawn(server.serve(|_| async { http::Response::default() }));
     let mut counted = 0;
     eventually("the junk is counted", async || {
@@ -103,6 +108,7 @@ async fn counts_over(server: Server, meter: &Meter, bytes: usize) {
         counted > bytes as u64
     })
     .await;
+    counted
 }
 
 /// A known limit. The kernel answers for a port that is closed, as that of a cache is once it has spent its cap.
