@@ -16,6 +16,6 @@ We later ran the package under Debian 13's systemd 257, in an emulated machine w
 
 Hiding the authority's folders had left a cache able to signal it, or to read it through `/proc`, as they had one user. Caches and agents now have users of their own. A model also found that `--check` refused a fresh host, whose folders only the first start made, so `postinst` makes them.
 
-The first form of that change gave the files to the new users during the upgrade. A model showed that running agents then lost their keys, and so `Running`, and that the pattern `relay*` took an authority's file. Restarting them from `postinst` would have undone a `--leave` that was sent from elsewhere, and failed on keys in other folders. So a unit that has run keeps its user by a drop-in, until its administrator deletes that.
+The first form of that change gave the files to the new users during the upgrade. A model showed that running agents then lost their keys, and so `Running`, and that the pattern `relay*` took an authority's file. Restarting them from `postinst` would have undone a `--leave` that was sent from elsewhere, and failed on keys in other folders. So a unit that has run keeps its user by a drop-in, until its administrator deletes that. The same trial then kept every relay and the cache `Running` through the upgrade, reloads, restarts and the move.
 
 No test in CI boots a machine.
