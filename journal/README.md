@@ -312,6 +312,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A watch lasts a term, and is then replaced](speed/watches-that-last.md).
 - [Resetting abandoned streams](speed/resetting-abandoned-streams.md).
 - [Releases side by side, and void runs](speed/releases-side-by-side.md).
+- [Leaving a view together](design/leaving-a-view-together.md).
+- [How much of the wait after a lost disk is needed](design/the-wait-after-a-lost-disk.md).
+- [A client never leaves its caches](speed/a-client-never-leaves-its-caches.md).
 
 ## Bugs
 
@@ -1335,3 +1338,50 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [A fetch under Wine sometimes crashed as it exited](bugs/a-fetch-under-wine-crashes-as-it-exits.md).
 - [The checker took a resent vote for the end of a lost disk](bugs/the-checker-took-a-resent-vote-for-a-recovery.md).
 - [The manual contradicted itself, and had dropped promises](bugs/the-manual-contradicted-itself.md).
+- [A backup's audit skipped the votes of a passed-over list](bugs/a-backups-audit-skipped-passed-over-votes.md).
+- [A delta that the path cuts had no stand-in](bugs/a-cut-delta-had-no-stand-in.md).
+- [An archive that ran once a day never checked its old shelves](bugs/a-daily-archive-never-checked-old-shelves.md).
+- [A failure in the founding cost `Stable` after a restart](bugs/a-failure-in-the-founding-cost-stable-after-a-restart.md).
+- [A flood could go on with the same ranges](bugs/a-flood-could-go-on-with-the-same-ranges.md).
+- [A hung folder silenced a relay's agent](bugs/a-hung-folder-silenced-an-agent.md).
+- [A mirror held up deltas and annexes](bugs/a-mirror-held-up-deltas-and-annexes.md).
+- [A new agent forgot that the last was in doubt](bugs/a-new-agent-forgot-a-doubt.md).
+- [A reader who paused was cut off](bugs/a-reader-who-paused-was-cut-off.md).
+- [A refill skipped a key whose revision rose](bugs/a-refill-skipped-a-key-that-rose.md).
+- [A revocation on a wrong clock silenced its authority](bugs/a-revocation-on-a-wrong-clock-silenced-its-authority.md).
+- [A revocation was forgotten with its relay](bugs/a-revocation-was-forgotten-with-its-relay.md).
+- [A running relay got no turn if it uploaded from elsewhere](bugs/a-running-relay-had-no-turn-from-elsewhere.md).
+- [A slow liar could hold up each list of an audit](bugs/a-slow-liar-held-up-each-list-of-an-audit.md).
+- [A slow link was shown to every witness](bugs/a-slow-link-was-shown-to-every-witness.md).
+- [A slow start ranked a year too low](bugs/a-slow-start-ranked-a-year-too-low.md).
+- [A split made an archive ask for needless snapshots](bugs/a-split-made-an-archive-ask-for-snapshots.md).
+- [A stopped scanner believed a slow line, and a lost family of addresses cost weights](bugs/a-stopped-scanner-believed-a-slow-line.md).
+- [A void list outlived its voiding at a client](bugs/a-void-list-outlived-its-voiding-at-a-client.md).
+- [A farewell of a void time looked a year old](bugs/a-void-times-farewell-looked-old.md).
+- [A voiding had no lead until its first list](bugs/a-voiding-had-no-lead-until-its-list.md).
+- [A voiding hid an archive's twins from `audit split`](bugs/a-voiding-hid-an-archives-twins.md).
+- [A write was given up for an older one](bugs/a-write-was-given-up-for-an-older-one.md).
+- [An agent of a void time undid a farewell](bugs/an-agent-of-a-void-time-undid-a-farewell.md).
+- [An archive was silent while its disk hung](bugs/an-archive-was-silent-while-its-disk-hung.md).
+- [An emptied file lifted its sanctions after lost disks](bugs/an-emptied-file-lifted-sanctions-after-lost-disks.md).
+- [An operator's own visit proved a port open](bugs/an-operators-own-visit-proved-a-port-open.md).
+- [An order back froze the relays with offline keys](bugs/an-order-back-froze-relays-with-offline-keys.md).
+- [Clients that shared `--out` undid each other](bugs/clients-that-shared-out-undid-each-other.md).
+- [New contacts were nearly free](bugs/contacts-were-free.md).
+- [Errands marked a client, and had no limit](bugs/errands-marked-a-client-and-had-no-limit.md).
+- [Fetched history took hours to index](bugs/fetched-history-took-hours-to-index.md).
+- [Forged places kept the list away](bugs/forged-places-kept-the-list-away.md).
+- [Held requests filled a browser's connections](bugs/held-requests-filled-a-browsers-connections.md).
+- [Junk before a reset escaped the cap](bugs/junk-before-a-reset-escaped-the-cap.md).
+- [One stranger took the room for resumed downloads](bugs/one-stranger-took-the-room-for-resumed-downloads.md).
+- [Sanctions overflowed a large committee's annex](bugs/sanctions-overflowed-the-annex.md).
+- [Servers learnt the site of a page that runs the client](bugs/servers-learnt-a-pages-site.md).
+- [Small faults of the operators' tools](bugs/small-faults-of-the-operators-tools.md).
+- [Strangers imitated the authorities' tests](bugs/strangers-imitated-the-authorities-tests.md).
+- [The check had its own list of steps](bugs/the-check-had-its-own-list-of-steps.md).
+- [The packages on Apple's systems and Android](bugs/the-packages-on-apples-systems-and-android.md).
+- [Thin links could stop receipts for half an hour](bugs/thin-links-stopped-receipts-for-half-an-hour.md).
+- [Three slow authorities ended the search](bugs/three-slow-authorities-ended-the-search.md).
+- [A relay that uploaded too often was told that there was no quorum](bugs/too-often-passed-for-no-quorum.md).
+- [Twenty early ranges were a new network's only guards](bugs/twenty-early-ranges-were-the-only-guards.md).
+- [Unread replies held up an archive's long ones](bugs/unread-replies-held-up-long-ones.md).
