@@ -58,4 +58,4 @@ While a peer is silent, each authority now stores the agreed time, eight times a
 
 **Cost.** Up to eight small writes a period while a peer is down. After a true pause, a bad time server that also steps three rebooting peers can bring rounds forward by less than a period. Peers that stay off for longer than the pause, or than a period, still prove nothing.
 
-A tester, a model, then found that peers which restart during the pause wrote no note, since they hear only four others and so agree on no time. Such a run now adds its own running time to the last note, which is true whatever the system clock says. The test is `it_also_follows_peers_that_restarted_early_in_its_pause`. It helps only if the last note was recent, as it is while any peer is down.
+A tester, a model, then found that peers which restart during the pause wrote no note, since they hear only four others and so agree on no time. Such a run now adds its own running time to the last note, which is true whatever the system clock says. The test is `it_also_follows_peers_that_restarted_early_in_its_pause`. It helps only if the last note was recent, as it is while any peer is down. A second model found that a peer which a run had never heard didn't count as silent, so the note went stale after a restart. It counts now (`it_follows_such_peers_though_their_last_runs_never_heard_the_three_that_are_down`).

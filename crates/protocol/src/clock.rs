@@ -261,11 +261,11 @@ impl Clocks {
         due
     }
 
-    /// A peer that has fallen silent may be paused.
+    /// A peer that is silent may be paused, even if this run has never heard it.
     fn note_time(&mut self, cx: &Context, effects: &mut Effects) {
         let is_silent =
             |it: &PeerClock| it.asked + SILENT_PINGS * cx.timing.ping <= cx.now.monotonic;
-        let has_silent = (cx.peers().iter()).any(|it| self.peers.get(it).is_some_and(is_silent));
+        let has_silent = (cx.peers().iter()).any(|it| self.peers.get(it).is_none_or(is_silent));
         match self.agreed(cx) {
             Some(agreed) if has_silent => self.reached.note(cx, effects, agreed),
             Some(_) => {}

@@ -94,10 +94,24 @@ fn one_of_the_last_six_follows_peers_that_ran_through_its_pause_and_then_reboote
 
 #[test]
 fn it_also_follows_peers_that_restarted_early_in_its_pause() {
+    assert_follows_peers_that_restart_in_its_pause(false);
+}
+
+#[test]
+fn it_follows_such_peers_though_their_last_runs_never_heard_the_three_that_are_down() {
+    assert_follows_peers_that_restart_in_its_pause(true);
+}
+
+fn assert_follows_peers_that_restart_in_its_pause(have_restarted_before: bool) {
     let mut nine = Nine::without(&[], |_| 0);
     nine.wait(PERIOD);
     (6..9).for_each(|seat| nine.stop(seat));
     nine.wait(PERIOD);
+    if have_restarted_before {
+        (1..6).for_each(|seat| start_again(&mut nine, seat, false));
+        nine.heal();
+        nine.wait(4 * PERIOD);
+    }
     let paused = nine.hosts[0].node.take();
     (1..6).for_each(|seat| start_again(&mut nine, seat, false));
     nine.heal();
