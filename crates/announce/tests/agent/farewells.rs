@@ -253,6 +253,32 @@ async fn after_a_slow_start_it_has_its_starts_rank_under_the_lead_once_a_receipt
     assert_eq!(world.signed(), [0, led]);
 }
 
+/// The network has had a voiding, and no list shows yet a farewell from before the agent's start.
+async fn returns_at_once(link_is_late_by: std::time::Duration) -> bool {
+    const LEAD_S: i64 = 366 * 86_400;
+    let mut world = World::new();
+    world.lead_s = LEAD_S as u32;
+    world.script = |_, seconds| match seconds {
+        ..=LEAD_S => Answer::Conflict(LEAD_S as u32),
+        _ => GOOD,
+    };
+    tokio::time::sleep(60 * SECOND).await;
+    let agent = world.agent(0);
+    tokio::time::sleep(link_is_late_by).await;
+    world.first_try(agent).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it must wait for a list")]
+async fn a_slow_start_after_a_voiding_passes_an_earlier_farewell_at_once() {
+    assert!(
+        returns_at_once(Default::default()).await,
+        "the control failed"
+    );
+    let has_returned = returns_at_once(2 * mock::PERIOD).await;
+    assert!(has_returned, "it must wait for a list");
+}
+
 /// So it is with every true list, for six periods after a receipt that names a void one.
 #[tokio::test(start_paused = true)]
 async fn it_passes_no_farewell_in_a_list_that_its_first_receipt_does_not_cover() {
