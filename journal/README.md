@@ -1385,3 +1385,4 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [A relay that uploaded too often was told that there was no quorum](bugs/too-often-passed-for-no-quorum.md).
 - [Twenty early ranges were a new network's only guards](bugs/twenty-early-ranges-were-the-only-guards.md).
 - [Unread replies held up an archive's long ones](bugs/unread-replies-held-up-long-ones.md).
+- [The test of a damaged copy of votes raced their refetching](bugs/the-test-of-damaged-votes-raced-their-refetching.md).

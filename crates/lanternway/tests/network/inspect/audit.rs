@@ -34,16 +34,16 @@ fn evidence_survives_a_restart_and_a_damaged_copy_is_passed_over() {
     let files = all
         .iter()
         .map(|node| node.data_dir().join(format!("evidence/{period}")));
-    await_some("a quorum's evidence on disk", || {
-        (files.clone().filter(|file| file.exists()).count() >= 6).then_some(())
+    // One that lacked a copy would fetch a sound one after the restart, and might be asked before the damaged one.
+    await_some("everyone's evidence on disk", || {
+        files.clone().all(|file| file.exists()).then_some(())
     });
     // Until the next round opens, a restart would mend the copy from the journal.
     net.await_document(&all[0], "a later round with all nine", |document| {
         document.period() > period && document.body().voters.len() == 9
     });
     net.cluster.kill(&all);
-    // Only now is it settled which is the first to have a copy.
-    let (damaged, file) = files.enumerate().find(|(_, it)| it.exists()).unwrap();
+    let (damaged, file) = files.enumerate().next().unwrap();
     fs::write(file, [1, 2, 3]).unwrap();
     net.cluster.start(&all).unwrap();
     net.await_everyone(&all[0]);
