@@ -29,14 +29,14 @@ step outside python3 -m pytest checker/outside -q -ra -n $((jobs / 2 + 1)) --bas
 await $first $!
 step vacancies python3 checker/campaign.py --out "$out/vacancies" --jobs 4 --seed "$seed" --draw 8 --vacancy &
 started=($!)
-for trial in keys caches streams; do
+for trial in keys caches streams users; do
     step "$trial" python3 checker/trial.py target/release/lanternway "$trial" --seed "$seed" --out "$out/$trial" &
     started+=($!)
 done
 await "${started[@]}"
 
 grep -hE '^FAILED |^ERROR |^SKIPPED |: FAIL|^    ! ' "$out"/*.txt
-for part in faults leaders loads vacancies keys caches streams outside; do echo "$part: $(tail -n 1 "$out/$part.txt")"; done
+for part in faults leaders loads vacancies keys caches streams users outside; do echo "$part: $(tail -n 1 "$out/$part.txt")"; done
 tail -qn 1 "$out"/{faults,leaders,loads,vacancies}.txt | tr -d , |
     awk '{ r += $1; p += $3; u += $6; c += $8; f += $10 }
         END { print "in all: " r " runs, " p " periods due, " u " receipts, " c " refreshes, " f " failed" }'

@@ -1,7 +1,7 @@
 """Plays one trial on real processes, in namespaces of its own, and judges its record.
 
 It exits with 1 if a check fails, and with 2 if the trial couldn't be played. It needs two idle cores, ip, tc,
-nft and libfaketime. A seed fixes the load and the faults, but not their timing.
+nft and libfaketime, and for `users` root. A seed fixes the load and the faults, but not their timing.
 """
 
 import os
@@ -11,12 +11,12 @@ import threading
 from pathlib import Path
 
 from rig.script import arguments, begin, verdict
-from trials import caches, keys, streams
+from trials import caches, keys, streams, users
 from trials.record import Recorder
 from trials.stage import Stage
 from trials.verdicts import judge_trial
 
-TRIALS = {"keys": keys.play, "caches": caches.play, "streams": streams.play}
+TRIALS = {"keys": keys.play, "caches": caches.play, "streams": streams.play, "users": users.play}
 
 parser = arguments(__doc__)
 parser.add_argument("trial", choices=TRIALS)
@@ -25,6 +25,7 @@ parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--seconds", type=float, default=420, help="after which no fault or client begins")
 options = begin(parser)
 out = Path(options.out)
+out.mkdir(parents=True)
 # The kernel hangs up on a group that has paused members when the shell that started it ends.
 os.setsid()
 # A thread that died would lighten the load unnoticed.

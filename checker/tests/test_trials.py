@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 from sample import RELAY, Sample, sha256
 
-from trials.record import (
+from trials.events import (
     Answer,
     Command,
     Crash,
@@ -18,13 +18,15 @@ from trials.record import (
     Fetch,
     Forgetting,
     Holding,
-    Recorder,
     Stall,
     Traffic,
 )
+from trials.record import Recorder
 from trials.verdicts import judge_trial
 
 PERIODS = range(2, 8)
+# test_users.py has the others.
+CHECKS = "one-list caught-up opens history exact-bytes delivered seen cap endures receipts order revoked-keys"
 
 
 class Trial:
@@ -74,7 +76,8 @@ class Trial:
         shutil.copy(self._sample.folder / "network.toml", self.recorder.folder)
         for event in self.events.values():
             self.recorder.add(event)
-        return {it.name: it.verdict for it in judge_trial(self.recorder.folder).others}
+        verdicts = {it.name: it.verdict for it in judge_trial(self.recorder.folder).others}
+        return {name: verdicts[name] for name in CHECKS.split()}
 
     def failures(self) -> set[str]:
         return {name for name, verdict in self.verdicts().items() if verdict == "fail"}

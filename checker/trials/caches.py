@@ -10,9 +10,9 @@ from rig.product import program
 from rig.waiting import now_ms
 from rig.web import ask_tag
 
-from .record import Holding, Traffic
+from .checks.servers import OPENING_MS
+from .events import Holding, Traffic
 from .stage import Server, Stage, whole
-from .verdicts import OPENING_MS
 
 NETWORK = "--period 12s --relays 1000 --caches 3"
 CACHES, CLIENTS = 60, 4
@@ -21,13 +21,14 @@ CAPACITIES, AUTHORITIES_CAPACITY = [300, 600, 1200], 80
 CAP_BYTES = 10**9
 
 
-def add_cache(stage: Stage, name: str, address: str, settings: str) -> None:
+def add_cache(stage: Stage, name: str, address: str, settings: str, group: int | None = None) -> None:
     config = Path(f"{name}.toml")
     config.write_text(
         f'network = "{stage.network_file}"\nkeys = "{name}-keys"\ndata_dir = "{name}"\n'
         f'listen = "{address}"\n{settings}\n'
     )
-    stage.add(name, Server(f"http://{address}", [program(), "cache", "--config", str(config)], Path(name)))
+    command = [program(), "cache", "--config", str(config)]
+    stage.add(name, Server(f"http://{address}", command, Path(name), group))
 
 
 def ask_for_lists(stage: Stage, number: int) -> None:

@@ -4,23 +4,18 @@ import itertools
 import json
 import os
 import shutil
-import signal
-import threading
-import time
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 
 from judge.network import read_network
-from rig.disks import Snapshot
 from rig.network import Network
 from rig.operators import FOUNDERS, NETWORK, Operators
 from rig.processes import clock_ahead
 from rig.product import program, succeed
-from rig.waiting import now_ms, poll, sleep_until
-from rig.web import ask
+from rig.waiting import now_ms
 
-from .record import Command, Fault, Forgetting
+from .events import Command
+from .nemesis import Nemesis, Pace
 from .stage import Server, Stage
 
 PERIOD_S = 6
@@ -35,24 +30,6 @@ CLOCKS_S = [0, 0, 0, -600, 20, -86400]
 class Key:
     serial: int = 0
     revokes_below: int = 0
-
-
-class Pace:
-    """Wakes relays just before a fault. It holds them while uploads are late, since a new one hides a loss."""
-
-    def __init__(self) -> None:
-        self._rush, self.hold = threading.Condition(), threading.Lock()
-
-    def pause(self, seconds: float, heeds_hold: bool) -> None:
-        with self._rush:
-            self._rush.wait(seconds)
-        if heeds_hold:
-            with self.hold:
-                pass
-
-    def hurry(self) -> None:
-        with self._rush:
-            self._rush.notify(RELAYS // 2)
 
 
 class Relay:
@@ -123,92 +100,6 @@ class Relay:
         )
 
 
-class Nemesis:
-    def __init__(self, stage: Stage, pace: Pace) -> None:
-        self._stage, self._pace, self._lot = stage, pace, stage.lot("faults")
-        self._quorum, self._ahead_s = stage.network.quorum, 0
-
-    def play(self) -> None:
-        episodes = [self._forgetting, self._voiding, self._losses, self._mishaps]
-        while True:
-            for episode in self._lot.sample(episodes, len(episodes)):
-                if self._stage.is_over():
-                    return
-                episode(self._lot.sample(sorted(self._stage.servers), len(self._stage.servers)))
-                self._stage.await_lists(2)
-
-    def _mishaps(self, names: list[str]) -> None:
-        """Up to five stop in the middle of uploads, so that commands fail and leave descriptors behind."""
-        lot = self._lot
-        self._pace.hurry()
-        plan = [(it, lot.choice(["kill", "pause"]), lot.uniform(0, 0.3), lot.uniform(1, 14)) for it in names]
-        self._stage.fail(plan[: lot.randint(3, 5)])
-
-    def _losses(self, names: list[str]) -> None:
-        """An origin freezes in the middle of uploads, while three others lose their disks in turn."""
-        self._pace.hurry()
-        time.sleep(self._lot.uniform(0, 0.3))
-        with self._stage.failing(names[:1], "pause"):
-            self._lose_disks(names[1:4])
-            self._pace.hurry()
-            time.sleep(2)
-
-    def _lose_disks(self, names: list[str]) -> None:
-        for name in names:
-            self._stage.fail([(name, "empty-disk", 0, 0)])
-            poll(partial(self._is_healthy, name), 5 * PERIOD_S)
-
-    def _is_healthy(self, name: str) -> bool:
-        return ask(self._stage.servers[name].url + "/health")[0] == 200
-
-    def _forgetting(self, names: list[str]) -> None:
-        """Just six give receipts. Enough of them then go back to snapshots to make a quorum with the absent."""
-        stage, absent = self._stage, names[self._quorum :]
-        holders, forgetters = names[: len(absent)], names[len(absent) : self._quorum]
-        with stage.failing(absent, "kill"):
-            sleep_until(stage.network.deadline_ms(stage.network.period_at(now_ms()) + 1))
-            began_ms, snapshots = now_ms(), []
-            for name in forgetters:
-                stage.processes.send(name, signal.SIGSTOP)
-                snapshots.append(Snapshot(name))
-                stage.processes.send(name, signal.SIGCONT)
-            self._pace.hurry()
-            time.sleep(0.5 * PERIOD_S)
-            stage.kill(*holders, *forgetters)
-            restored_ms = now_ms()
-            for snapshot in snapshots:
-                snapshot.boot()
-        with self._pace.hold:
-            stage.start(*forgetters)
-            # After the longer absences the holders' votes can't name the uploads, which must be renewed.
-            stage.await_lists(self._lot.choice([3, 15, 17]))
-            stage.start(*holders)
-            stage.recorder.add(
-                Forgetting(node="all", began_ms=began_ms, ended_ms=now_ms(), restored_ms=restored_ms)
-            )
-            stage.await_lists(4)
-
-    def _voiding(self, names: list[str]) -> None:
-        """Six start with their clocks ahead and sign for a while, and the operators then void those periods."""
-        stage, six, began_ms = self._stage, names[: self._quorum], now_ms()
-        self._ahead_s += self._lot.choice([3600, 3 * 86400])
-        self._pace.hurry()
-        time.sleep(self._lot.uniform(0.2, 1))
-        stage.kill(*six)
-        stage.start(*six, env=os.environ | clock_ahead(self._ahead_s))
-        stage.await_lists(2)
-        self._pace.hurry()
-        stage.await_lists(self._lot.randint(1, 3))
-        stage.kill(*names)
-        first, last = (stage.network.period_at(ms + 1000 * self._ahead_s) for ms in (began_ms, now_ms()))
-        succeed(
-            "network", "void", "--first", first - 1, "--last", last + 2, "--out", "new.toml", "network.toml"
-        )
-        os.replace("new.toml", "network.toml")
-        stage.recorder.add(Fault(node=six[0], began_ms=began_ms, ended_ms=now_ms(), kind="voiding"))
-        stage.start(*names)
-
-
 def play(stage: Stage) -> None:
     vacant = stage.lot("seats").randint(0, 1)
     operators = Operators(stage.processes, Network(PERIOD_S))
@@ -219,10 +110,11 @@ def play(stage: Stage) -> None:
         stage.add(
             name, Server(f"http://127.0.0.1:{operators.network.ports[name]}", command, Path(name, "data"))
         )
-    pace = Pace()
+    pace = Pace(RELAYS)
     relays = [Relay(stage, number, pace) for number in range(RELAYS)]
     stage.await_lists(2)
     stage.begin(*(relay.live for relay in relays))
     stage.await_lists(1)
-    Nemesis(stage, pace).play()
+    nemesis = Nemesis(stage, pace)
+    nemesis.play(nemesis.forgetting, nemesis.voiding, nemesis.losses, nemesis.mishaps)
     stage.finish()

@@ -7,9 +7,10 @@ import signal
 import subprocess
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from http.client import HTTPException
 from pathlib import Path
@@ -17,12 +18,14 @@ from typing import Any
 
 from judge.network import Network, read_network
 from rig import nodes
-from rig.processes import Processes
+from rig.processes import STOP_LIMIT_S, Processes
 from rig.product import program
 from rig.waiting import now_ms, poll
 from rig.web import ask, ask_tag
 
-from .record import Answer, Crash, Fault, Fetch, Recorder, Stall
+from . import harms
+from .events import ALL, Answer, Crash, Fault, Fetch, Run, Stall, Stop
+from .record import Recorder
 
 WATCH_EVERY_S = 0.3
 # Longer than a recovery of 10 s and the rounds that a restart sits out.
@@ -33,9 +36,13 @@ COMMAND_LIMIT_S = 660
 
 @dataclass
 class Server:
+    """Any program that runs throughout. It has a URL if it serves lists."""
+
     url: str
     command: list[str]
     data_dir: Path
+    # Only one that has a group of its own can be cut off.
+    group: int | None = None
 
 
 class Stage:
@@ -48,6 +55,7 @@ class Stage:
         self._load: list[threading.Thread] = []
         self._end = float("inf")
         self._newest = 0
+        self._failing = defaultdict[str, threading.Lock](threading.Lock)
 
     def lot(self, purpose: str) -> random.Random:
         return random.Random(f"{self._seed} {purpose}")
@@ -64,17 +72,23 @@ class Stage:
             node.kill()
             self.add(node.name.replace("cache", role), Server(node.url, node.command, Path(node.data_dir)))
 
-    def add(self, name: str, server: Server) -> None:
+    def add(self, name: str, server: Server, is_watched: bool = True) -> None:
         self.servers[name] = server
         self.start(name)
-        threading.Thread(target=self._watch, args=(name,), daemon=True).start()
+        if is_watched:
+            threading.Thread(target=self._watch, args=(name,), daemon=True).start()
+
+    @property
+    def authorities(self) -> list[str]:
+        return sorted(name for name in self.servers if name in self.network.names)
 
     def named(self, *starts: str) -> list[str]:
         return [name for name in self.servers if name.startswith(starts)]
 
     def start(self, *names: str, env: Mapping[str, str] | None = None) -> None:
         for name in names:
-            self.processes.spawn(name, self.servers[name].command, env)
+            server = self.servers[name]
+            self.processes.spawn(name, [*harms.in_group(server.group), *server.command], env)
 
     def kill(self, *names: str) -> None:
         self._note_crashes(names)
@@ -82,16 +96,16 @@ class Stage:
 
     @contextmanager
     def failing(self, names: Sequence[str], kind: str) -> Iterator[None]:
-        """These are paused meanwhile. With any other kind they are dead, and `empty-disk` takes their data."""
-        began_ms = now_ms()
-        for name in names:
-            self.processes.send(name, signal.SIGSTOP) if kind == "pause" else self.kill(name)
-            if kind == "empty-disk":
-                shutil.rmtree(self.servers[name].data_dir, ignore_errors=True)
-        yield
-        for name in names:
-            self.recorder.add(Fault(node=name, began_ms=began_ms, ended_ms=now_ms(), kind=kind))
-            self.processes.send(name, signal.SIGCONT) if kind == "pause" else self.start(name)
+        """These have a `pause` or a `cut` meanwhile, or are dead and have any harm done to their disks."""
+        with ExitStack() as undoing:
+            for name in sorted(names):
+                undoing.enter_context(self._failing[name])
+            began_ms = now_ms()
+            mends = [self._harm(name, kind) for name in names]
+            yield
+            for name, mend in zip(names, mends, strict=True):
+                self.recorder.add(Fault(node=name, began_ms=began_ms, ended_ms=now_ms(), kind=kind))
+                mend()
 
     def fail(self, plan: Sequence[tuple[str, str, float, float]]) -> None:
         """Each row has a server, a kind of fault, and the seconds until it begins and for which it lasts."""
@@ -109,7 +123,7 @@ class Stage:
         for _ in range(count):
             began_ms, before = now_ms(), self._newest
             if not poll(lambda: self._newest != before, STALL_PERIODS * self.network.period_ms / 1000):  # noqa: B023
-                self.recorder.add(Stall(node="all", began_ms=began_ms, ended_ms=now_ms()))
+                self.recorder.add(Stall(node=ALL, began_ms=began_ms, ended_ms=now_ms()))
                 return
 
     def await_service(self, names: Sequence[str], limit_s: float) -> None:
@@ -133,8 +147,9 @@ class Stage:
             thread.join()
         self.await_lists(3)
         self._note_crashes(list(self.servers))
+        sources = sorted(name for name, it in self.servers.items() if it.url)
         for period in range(1, self.network.period_at(now_ms()) + 1):
-            for name in self.lot(f"asked for {period}").sample(sorted(self.servers), 3):
+            for name in self.lot(f"asked for {period}").sample(sources, 3):
                 self.read(name, period)
         shutil.copy(self.network_file, self.recorder.folder / "network.toml")
 
@@ -146,11 +161,14 @@ class Stage:
         self.recorder.add(
             Answer(node=name, began_ms=began_ms, ended_ms=now_ms(), status=status, file=file, asked=period)
         )
-        if file and name in self.network.names:
-            its = int(text.split(b"\nperiod ", 1)[1].split(None, 1)[0])
-            # Only a list that was signed ahead of time makes way for an earlier one.
-            if its > self._newest or self._newest > self.network.period_at(now_ms()):
-                self._newest = its
+        if not file:
+            return status
+        its, annex = (text.split(word, 1)[1].split(None, 1)[0].decode() for word in (b"\nperiod ", b"\nannex "))
+        # Only a list that was signed ahead of time makes way for an earlier one.
+        is_newer = int(its) > self._newest or self._newest > self.network.period_at(now_ms())
+        if is_newer and name in self.network.names and period is None:
+            self._newest = int(its)
+        if not (self.recorder.folder / "files" / annex).exists():
             self.recorder.keep(whole(f"{url}/v1/annex/{its}")[1])
         return status
 
@@ -173,6 +191,14 @@ class Stage:
             return None, {}
         return process.returncode, json.loads(output or "{}")
 
+    def note(self, node: str, what: str, words: Sequence[object], **given: object) -> Run:
+        """Runs a command, and records it."""
+        began_ms = now_ms()
+        code, said = self.run(words)
+        run = Run(node=node, began_ms=began_ms, ended_ms=now_ms(), what=what, code=code, said=said, given=given)
+        self.recorder.add(run)
+        return run
+
     def fetch(self, client: str, *words: str, **how: Any) -> Fetch:  # noqa: ANN401
         """Runs it in the client's folder. The caller records it."""
         state, out, began_ms = Path("clients", client), Path("clients", f"{client}.txt"), now_ms()
@@ -186,8 +212,30 @@ class Stage:
             file=self.recorder.keep(out.read_bytes()) if out.exists() else None,
             is_cold=is_cold,
             resumes=resumes,
+            wants_map="--map" in words,
             **{key: said.get(key) for key in ("digest", "via", "error")},
         )
+
+    def _harm(self, name: str, kind: str) -> Callable[[], None]:
+        """Returns what ends the fault."""
+        server = self.servers[name]
+        if kind == "pause":
+            self.processes.send(name, signal.SIGSTOP)
+            return lambda: self.processes.send(name, signal.SIGCONT)
+        if kind == "cut":
+            return harms.cut_off(server.group, server.url)
+        self._stop(name) if kind == "restart" else self.kill(name)
+        harms.spoil(server.data_dir, kind, self.lot(f"{name} {self.processes.process(name).pid}"))
+        return lambda: self.start(name)
+
+    def _stop(self, name: str) -> None:
+        self._note_crashes([name])
+        process, began_ms = self.processes.process(name), now_ms()
+        process.terminate()
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(STOP_LIMIT_S)
+        self.recorder.add(Stop(node=name, began_ms=began_ms, ended_ms=now_ms(), code=process.returncode))
+        self.processes.stop(name, how=signal.SIGKILL)
 
     def _watch(self, name: str) -> None:
         last = None

@@ -1,31 +1,25 @@
 """Judges each receipt of a trial against every later list: it is shown, and nothing older displaces it."""
 
-from dataclasses import dataclass
+import math
 
-from judge.document import Header, read_ids
+from judge.document import Header
 from judge.findings import Finding
 from judge.uploads import IDLE_DOCUMENTS
 
-from .lists import Lists
-from .record import Command, Fault, Forgetting, Record
+from ..events import Command, Fault, Forgetting, Retirement, Run
+from ..listing import Entry
+from ..lists import Lists
+from ..record import Record
 
 # Holders that return have this many periods before the cut of the list that must show a late upload.
 REPOSTING_PERIODS = 2
-
-
-@dataclass(frozen=True)
-class Entry:
-    # A farewell has none, since it repeats an earlier command's.
-    nickname: str | None
-    revision: int
-    idle_since: int | None
 
 
 def check(record: Record, lists: Lists) -> list[Finding]:
     kept, order = Finding("receipts", needs="receipts"), Finding("order", needs="receipts")
     revoked = Finding("revoked-keys", needs="receipts that revoke")
     commands = record.all(Command)
-    chain = [(header, read_entries(record, lists, header)) for header in lists.true] if commands else []
+    chain = [(it.header, it.entries) for it in lists.listings.values()] if commands else []
     for receipt in (it for it in commands if it.revision):
         first, rivals = first_owed(record, receipt), record.all(Command, receipt.node)
         owed = [(header, entries.get(receipt.node)) for header, entries in chain if header.period >= first]
@@ -56,20 +50,31 @@ def check(record: Record, lists: Lists) -> list[Finding]:
             if entry and all(it.serial < receipt.revokes_below for it in authors):
                 revoked.violate(shows)
                 break
-    return [kept, order, revoked]
+    return [kept, order, revoked, check_retirements(record, lists)]
 
 
-def read_entries(record: Record, lists: Lists, header: Header) -> dict[str, Entry]:
-    lines = (line.split(" ") for line in record.text(header.annex).decode("ascii").splitlines())
-    entries = (
-        Entry(it[2] if it[4] == "active" else None, int(it[3]), None if it[8] == "-" else int(it[8]))
-        for it in lines
-        if it[0] == "entry"
-    )
-    return dict(zip(read_ids(lists.bodies[header.digest]), entries, strict=True))
+def check_retirements(record: Record, lists: Lists) -> Finding:
+    finding = Finding("retirements", needs="retirements")
+    for retirement in record.all(Retirement):
+        first = first_owed(record, retirement)
+        owed = [it for it in lists.listings.values() if it.period >= first]
+        finding.count("retirements", bool(owed))
+        for listing in owed:
+            entry = listing.entries.get(retirement.node)
+            is_barred = f"\nretired {retirement.node} " in listing.annex
+            if not (entry.standing == "retired" and not entry.is_usable if entry else is_barred):
+                finding.violate(f"after {retirement}, period {listing.period} has {entry}")
+                break
+        # An authority that is behind may stamp an upload that the merge then passes over, but not six of them.
+        shown_ms = min((lists.first_served_ms(it.period) for it in owed[1:]), default=math.inf)
+        for run in (it for it in record.all(Run, retirement.node) if it.began_ms > shown_ms):
+            finding.count("tries to return")
+            if run.code == 0:
+                finding.violate(f"{run.node} got a receipt at {run.ended_ms}, though its key was retired")
+    return finding
 
 
-def first_owed(record: Record, receipt: Command) -> int:
+def first_owed(record: Record, receipt: Command | Retirement) -> int:
     """The period that it names, unless that is void or its stamps were forgotten."""
     network, named = record.network, receipt.listed_from or 0
 
@@ -107,7 +112,9 @@ def first_lapse(
 
 def may_have_signed(record: Record, command: Command, entry: Entry, header: Header) -> bool:
     is_in_time = command.began_ms < record.network.cut_ms(header.period + 1)
-    return is_in_time and command.nickname == entry.nickname and entry.revision <= (command.revision or 2**32)
+    # A farewell repeats an earlier command's nickname.
+    nickname = entry.nickname if entry.standing == "active" else None
+    return is_in_time and command.nickname == nickname and entry.revision <= (command.revision or 2**32)
 
 
 def precedes(command: Command, receipt: Command) -> bool:

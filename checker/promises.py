@@ -1,0 +1,81 @@
+"""Plays the trials and some scenarios on one seed, and prints a verdict for each promise of promises.md.
+
+It exits with 1 if one is broken, and otherwise with 2 if something couldn't be played. A run whose folder is
+already there is only judged again.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from judge import judge_history
+from judge.history import HistoryError
+from judge.promises import PAGE, Outcome, as_text, read_promises
+from rig.hosts import ISOLATED, isolate
+from rig.product import ROOT
+from trials.verdicts import judge_trial
+
+# The trials, and the lab's scenarios as one.
+PARTS = ["users", "scenarios", "keys", "streams", "caches"]
+# Beside two that are drawn, these have what no trial has: liars, hand-overs, stolen keys and merge orders.
+SCENARIOS = ["scenarios/hand-overs.toml", "scenarios/upgrade-liars.toml", "checker/scenarios/stolen-key.toml"]
+DRAWN = 2
+
+
+def play(part: str, options: argparse.Namespace) -> None:
+    folder = options.out / part
+    if part == "scenarios":
+        lab = ["--lab", options.program.with_name("lanternway-lab"), "--keep", "--jobs", 2, "--draw", DRAWN]
+        words = [ROOT / "checker/campaign.py", *lab, *(ROOT / it for it in SCENARIOS)]
+    else:
+        words = [ROOT / "checker/trial.py", options.program, part, "--seconds", options.seconds]
+    if not folder.exists():
+        with folder.with_suffix(".txt").open("w") as log:
+            command = [sys.executable, *words, "--seed", options.seed, "--out", folder]
+            subprocess.run(list(map(str, command)), stdout=log, stderr=log, check=False)
+
+
+def judge(part: str, folder: Path) -> list[Outcome]:
+    if part != "scenarios":
+        return [Outcome("trial", part, judge_trial(folder))]
+    histories = sorted(folder.glob("*/history"))
+    if len(histories) < len(SCENARIOS) + DRAWN:
+        raise HistoryError("a scenario left no history")
+    return [Outcome("history", it.parent.name, judge_history(it)) for it in histories]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=absolute, help="lanternway, with the lab and the C library beside it")
+    parser.add_argument("--out", type=absolute, required=True, help="a folder, which isn't in /dev/shm")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=360, help="for which each trial has faults")
+    parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS)
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
+    options = parser.parse_args()
+    isolate()
+    # Each trial needs namespaces of its own.
+    del os.environ[ISOLATED]
+    options.out.mkdir(parents=True, exist_ok=True)
+    with ThreadPoolExecutor(options.jobs) as pool:
+        list(pool.map(lambda part: play(part, options), options.only))
+    outcomes, is_whole = [], True
+    for part in options.only:
+        try:
+            outcomes += judge(part, options.out / part)
+        except (FileNotFoundError, HistoryError) as error:
+            print(f"`{part}` wasn't played to its end, see {options.out / part}.txt: {error}")
+            is_whole = False
+    print(as_text(read_promises(PAGE.read_text()), outcomes))
+    return 1 if any(it.report.failed for it in outcomes) else 0 if is_whole else 2
+
+
+def absolute(path: str) -> Path:
+    return Path(path).absolute()
+
+
+if __name__ == "__main__":
+    sys.exit(main())
