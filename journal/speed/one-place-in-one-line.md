@@ -77,7 +77,7 @@ The cure is to take the expected length from the signed list, which is the same 
 
 ## Two limits of the simulated tests
 
-Two loads of `lab/lab/tests/simulate.rs` ended just over their limits. Neither limit was changed. Each figure is the mean p99 of seeds 1 to 8, with that of the test's seed in brackets.
+Two loads of `lab/lab/tests/simulate` ended just over their limits. Neither limit was changed. Each figure is the mean p99 of seeds 1 to 8, with that of the test's seed in brackets.
 
 | Load | Before this work | With it | Tried | Kept |
 |---|---|---|---|---|
