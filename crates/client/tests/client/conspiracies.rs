@@ -96,3 +96,13 @@ fn four_fallbacks_that_claim_a_minutes_line_hold_a_cold_client_for_under_half_a_
     let took = net.cold(0).took;
     assert!(took < 30 * SECOND, "the liars held the client: {took:?}");
 }
+
+#[test]
+#[should_panic(expected = "they held it")]
+fn caches_that_all_send_slowly_hold_a_cold_client_without_datagrams_for_seconds() {
+    let mut net = Net::without_guards(&[Trickling(4000); 22]);
+    (net.fallbacks, net.authorities) = (net.listed.split_off(14), Some(Honest));
+    (net.policy.datagrams, net.pulls) = (false, false);
+    let took = net.cold(0).took;
+    assert!(took < 10 * SECOND, "they held it for {took:?}");
+}

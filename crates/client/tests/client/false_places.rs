@@ -82,3 +82,10 @@ fn a_first_guard_that_lures_the_client_into_a_long_line_is_left_at_once() {
     let mut net = Net::of(&[Deferring, Honest]);
     assert_eq!(net.warm(0).took, 2 * net.round_trip);
 }
+
+#[test]
+#[should_panic(expected = "it waited out a promise")]
+fn false_places_at_all_eight_fallbacks_hold_a_new_client_for_under_half_a_minute() {
+    let took = longest_cold_start(&[LIAR; 8]);
+    assert!(took < 30 * SECOND, "it waited out a promise: {took:?}");
+}

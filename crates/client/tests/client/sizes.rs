@@ -122,6 +122,17 @@ fn a_huge_delta_is_not_read_on_the_word_of_guards_alone() {
     assert_eq!(run.report.wire_bytes, 0);
 }
 
+/// The price of that rule: anyone can list caches.
+#[test]
+#[should_panic(expected = "it needs a witness")]
+fn a_list_that_has_grown_over_fourfold_comes_from_guards_alone() {
+    use sim::Conduct::{Honest, Silent};
+    let mut net = Net::of(&[Honest, Honest, Honest, Honest, Silent]);
+    net.held_bytes = 1_200_000;
+    let report = net.download(Some(HUGE_BASE), 0).report;
+    assert!(report.source.is_some(), "it needs a witness");
+}
+
 #[test]
 fn a_huge_outline_from_one_fallback_is_not_fetched_while_another_has_a_usual_one() {
     use sim::Conduct::{DrippingAs, Honest};

@@ -178,3 +178,35 @@ async fn the_network_file_is_not_blamed_for_a_server_that_answers_and_is_too_slo
     let error = refresh.unwrap_err().to_string();
     assert!(!error.contains("no server of this network"), "{error}");
 }
+
+/// Such a proxy looks like one that is still building its circuits.
+#[test]
+#[should_panic(expected = "it failed late")]
+fn a_first_fetch_through_a_proxy_that_stalls_fails_within_a_minute() {
+    let mut net = behind_a_proxy_with_dead_fallbacks(8);
+    net.silent_authorities = 9;
+    let took = net.cold(0).took;
+    assert!(took < 60 * SECOND, "it failed late: {took:?}");
+}
+
+/// There are 50 caches for each fallback, so witnesses take turns. The guards and three of the four fallbacks lag.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "some kept the stale list")]
+async fn clients_that_wake_after_the_top_get_past_lagging_witnesses_in_half_a_minute() {
+    let stage = Stage::new(HOUR, 300..304);
+    let caches = Vec::from_iter((0..200).map(|number| cache(number, true)));
+    let [old, new] = [99, 100].map(|period| stage.list(period, &caches, 0..9));
+    for lagging in [0..200, 300..303] {
+        stage.serve(lagging, &holding(&[&old]), NO_QUEUE);
+    }
+    stage.serve(303..304, &holding(&[&old, &new]), NO_QUEUE);
+    let client = || stage.client().holding(old.clone()).build().unwrap();
+    // Each draws its own order of witnesses, and one in two has the good one among its first two.
+    let clients = Vec::from_iter((0..60).map(|_| client()));
+    let tasks = Vec::from_iter(clients.iter().map(|it| tokio::spawn(it.clone().follow())));
+    tokio::time::sleep(30 * SECOND).await;
+    tasks.iter().for_each(|task| task.abort());
+    let is_stale = |it: &&lanternway_client::Client| it.newest_period() < Some(new.period());
+    let stale = clients.iter().filter(is_stale).count();
+    assert!(stale == 0, "some kept the stale list: {stale}");
+}

@@ -249,6 +249,17 @@ async fn a_modem_that_answers_handshakes_shows_a_client_to_no_witness() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "seen by")]
+async fn a_client_without_datagrams_behind_a_far_modem_is_seen_by_two_guards() {
+    let shape = Shape {
+        splits_tcp: true,
+        against_datagrams: Some(Drops),
+        ..Shape::default()
+    };
+    Scene::new().assert_seen_by(2, 1500, shape).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_firewall_that_turns_one_protocol_away_shows_a_client_to_no_witness() {
     let scene = Scene::new();
     for round_trip_ms in (20..4800).step_by(170) {
