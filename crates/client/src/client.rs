@@ -302,7 +302,8 @@ impl Client {
 
     pub(crate) fn caches(&self, newest: Option<&LeanDocument>) -> Caches {
         let Settings { network, only, .. } = &self.0.settings;
-        let caches = Caches::new(network, newest.map(|newest| &**newest.body()));
+        let present = (self.schedule()).period_at(self.0.settings.clock.machine_time());
+        let caches = Caches::new(network, newest.map(|it| &**it.body())).by_clock_in(present);
         only.as_ref()
             .map(|servers| caches.only_these(servers))
             .unwrap_or(caches)

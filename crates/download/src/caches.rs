@@ -46,6 +46,8 @@ pub struct Caches {
     founding: Option<(Arc<Network>, Vec<Handover>)>,
     /// The period with whose list the guards drawn from these leave, in place of a guard's lifetime.
     pub(super) guards_until: Option<Period>,
+    /// The period by the machine's own clock, if the client has said it.
+    pub(super) machine_period: Option<Period>,
     /// Decides which hinted addresses may be dialled. Without it, none.
     network: Option<Arc<Network>>,
 }
@@ -99,6 +101,13 @@ impl Caches {
     #[must_use]
     pub fn trusted_until(mut self, period: Period) -> Self {
         self.guards_until = Some(period);
+        self
+    }
+
+    /// The same, for a machine whose clock is in this period. A list that is far ahead of it then ends no guard's time.
+    #[must_use]
+    pub fn by_clock_in(mut self, period: Period) -> Self {
+        self.machine_period = Some(period);
         self
     }
 

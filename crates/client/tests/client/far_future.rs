@@ -232,3 +232,23 @@ fn a_list_of_next_year_costs_a_client_with_a_right_clock_no_guard() {
     // A clock that is earlier than their drawing says nothing of their age.
     assert_ne!(stored_after(19_000, 1), before);
 }
+
+/// Every server is down, so each refresh asks all of the guards.
+#[tokio::test(start_paused = true)]
+async fn a_list_of_next_year_costs_a_client_with_a_right_clock_no_directory_guard() {
+    let (stage, state) = (Stage::new(HOUR, 200..203), tempfile::tempdir().unwrap());
+    let caches = Vec::from_iter((0..100).map(|number| cache(number, true)));
+    let [before, far, after] = [99, 9100, 100].map(|period| stage.list(period, &caches, 0..9));
+    let guards_asked = async |held: &lanternway_format::Document| {
+        let client = stage.client().state_dir(state.path()).holding(held.clone());
+        refresh(&client.build().unwrap()).await;
+        // As a voiding does.
+        std::fs::remove_file(state.path().join(format!("document-{}", held.period()))).unwrap();
+        let dialled = std::mem::take(&mut *stage.dialled.lock().unwrap());
+        std::collections::BTreeSet::from_iter(dialled.into_iter().filter(|it| *it < 100))
+    };
+    let guards = guards_asked(&before).await;
+    assert_eq!(guards.len(), 4);
+    assert_eq!(guards_asked(&far).await, guards);
+    assert_eq!(guards_asked(&after).await, guards);
+}
