@@ -9,4 +9,4 @@
 
 **Cost.** If a clock was ahead and is set right, the file keeps a list that is up to two periods early.
 
-**What remains.** If a run without `--out` gives up a list of the far future, later runs leave that list in the file until they have a usable one. Only memory records that it was given up. To remove every list that is far ahead would let a client with a slow clock take a true one from the others, so it needs either the authorities' time or a record on disk. Neither was tried. `a_list_of_the_far_future_that_this_run_never_held_is_removed` is expected to fail.
+A list of the far future that a run without `--out` had given up stayed in the file. That [was fixed later](a-void-list-outlived-its-voiding-at-a-client.md#what-those-fixes-left).

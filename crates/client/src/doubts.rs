@@ -92,6 +92,11 @@ impl Client {
         newest: Option<Period>,
     ) -> (Option<WrongClock>, bool) {
         self.held().doubts.asked_at = Some(began);
+        let mut times = Vec::from_iter(words(report).iter().map(|it| it.time));
+        times.sort_unstable();
+        if let Some(time) = times.get(times.len() / 2) {
+            self.held().doubts.latest_told = Some(*time);
+        }
         self.hear_denials_of_expiry(report).await;
         self.hear_of_expiry(report).await;
         let settled = self.hear_of_last_expiry(report).await;

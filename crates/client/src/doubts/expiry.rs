@@ -14,14 +14,18 @@ use super::inquiry::{RETRY_INTERVAL, sealed_times, words};
 use crate::{Client, time::DATE_TOLERANCE};
 
 impl Client {
-    /// When the list of this period expires. That is at the start of time if it is void or none, or was given up, or
-    /// was seen to have expired.
+    /// When the list of this period expires. That is at the start of time if it is void or none, or was seen to have
+    /// expired. So it is for one of the far future that was given up, or whose time most servers deny: another run may have
+    /// given it up.
     #[doc(hidden)]
     pub fn expiry_of(&self, period: Period) -> Timestamp {
         self.held_as_it_is().is_asked = true;
         let is_void = self.held().trust.is_void(period) || period == Period(0);
         let (judge, forsaken) = (self.judge(), self.held().latest_forsaken);
-        let is_forsaken = (judge.newest < Some(period) && Some(period) <= forsaken)
+        let told = self.held().doubts.latest_told;
+        let is_denied = told.is_some_and(|it| it + DATE_TOLERANCE < judge.earliest_signing(period));
+        let is_forsaken = judge.newest < Some(period)
+            && (Some(period) <= forsaken || is_denied)
             && judge.is_far_ahead(period, Period(0));
         match is_void || is_forsaken || Some(period) <= self.0.settings.clock.expired() {
             true => Timestamp(0),

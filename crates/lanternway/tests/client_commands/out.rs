@@ -6,17 +6,20 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use lanternway_files::Draft;
-use lanternway_format::{Period, UnverifiedLean};
+use lanternway_format::{Document, Period, UnverifiedLean};
 use lanternway_net::system_time;
 
 use crate::support::{command, fail, succeed};
 use crate::tap::{OnDatagrams, OnStreams};
 use crate::{FETCH, HOUR, Running, Site};
+
+const FOLLOW: &str = "follow --network network.toml --state state --out list.txt";
 
 fn eventually(mut holds: impl FnMut() -> bool) -> bool {
     (0..1000).any(|_| {
@@ -25,21 +28,69 @@ fn eventually(mut holds: impl FnMut() -> bool) -> bool {
     })
 }
 
-#[test]
-#[ignore = "long"]
-fn a_late_reader_of_a_pipe_gets_the_list_then_in_use_and_a_signal_ends_the_wait() {
-    let site = Site::new(Duration::from_secs(1));
-    let (dir, pipe) = (site.folder.path(), site.folder.path().join("list.txt"));
-    (1..90).for_each(|period| drop(site.publish(period, 5)));
+fn start(dir: &Path, line: &str) -> Running {
+    Running(command(dir, line).stdout(Stdio::null()).spawn().unwrap())
+}
+
+fn assert_ends_at_a_signal(follow: &mut Running) {
+    let signal = format!("kill -TERM {}", follow.0.id());
     assert!(
-        Command::new("mkfifo")
-            .arg(&pipe)
+        Command::new("sh")
+            .args(["-c", &signal])
             .status()
             .unwrap()
             .success()
     );
-    let mut follow = command(dir, &FETCH.replace("fetch", "follow"));
-    let mut follow = Running(follow.stdout(Stdio::null()).spawn().unwrap());
+    assert!(eventually(|| follow.0.try_wait().unwrap().is_some()));
+    assert!(follow.0.wait().unwrap().success());
+}
+
+fn with_a_list_each_second() -> Site {
+    let site = Site::new(Duration::from_secs(1));
+    (1..90).for_each(|period| drop(site.publish(period, 5)));
+    site
+}
+
+/// A list that no server has.
+fn unserved(site: &Site, period: u64) -> Document {
+    (site.test).sign(site.test.body(Period(period), None, Vec::new()))
+}
+
+/// Puts such a list into the file, as another client might.
+fn plant(site: &Site, period: u64) {
+    fs::write(
+        site.folder.path().join("list.txt"),
+        unserved(site, period).text(),
+    )
+    .unwrap();
+}
+
+fn make_pipe(path: &Path) {
+    assert!(Command::new("mkfifo").arg(path).status().unwrap().success());
+}
+
+/// Keeps clients from the file, as another client does.
+fn take_turn(dir: &Path) -> File {
+    let turn = File::create(dir.join(".list.txt.lock")).unwrap();
+    turn.lock().unwrap();
+    turn
+}
+
+/// A shell in a namespace of its own. `$0` is the program.
+fn with_own_mounts(site: &Site, script: &str) -> Command {
+    let mut shell = Command::new("unshare");
+    shell.args(["--map-root-user", "--mount", "sh", "-c", script]);
+    shell.arg(crate::support::PROGRAM).current_dir(&site.folder);
+    shell
+}
+
+#[test]
+#[ignore = "long"]
+fn a_late_reader_of_a_pipe_gets_the_list_then_in_use_and_a_signal_ends_the_wait() {
+    let site = with_a_list_each_second();
+    let (dir, pipe) = (site.folder.path(), site.folder.path().join("list.txt"));
+    make_pipe(&pipe);
+    let mut follow = start(dir, FOLLOW);
     let read = || UnverifiedLean::parse(&site.list()).unwrap().period();
     let (first, schedule) = (read(), site.test.network.schedule());
     sleep(
@@ -53,16 +104,7 @@ fn a_late_reader_of_a_pipe_gets_the_list_then_in_use_and_a_signal_ends_the_wait(
         .unwrap();
 
     sleep(2 * schedule.length);
-    let signal = format!("kill -TERM {}", follow.0.id());
-    assert!(
-        Command::new("sh")
-            .args(["-c", &signal])
-            .status()
-            .unwrap()
-            .success()
-    );
-    assert!(eventually(|| follow.0.try_wait().unwrap().is_some()));
-    assert!(follow.0.wait().unwrap().success());
+    assert_ends_at_a_signal(&mut follow);
 }
 
 #[test]
@@ -100,12 +142,6 @@ fn a_list_in_the_file_is_not_replaced_by_an_earlier_one_or_by_itself() {
     assert!(site.list() == old.text()[..] && list.metadata().unwrap().ino() == file);
 }
 
-/// Puts a list into the file that no server has, as another client might.
-fn plant(site: &Site, period: u64) {
-    let list = (site.test).sign(site.test.body(Period(period), None, Vec::new()));
-    fs::write(site.folder.path().join("list.txt"), list.text()).unwrap();
-}
-
 #[test]
 fn a_later_list_stays_though_a_slow_clock_has_not_reached_it_unless_it_is_far_ahead() {
     let site = Site::new(HOUR);
@@ -130,14 +166,27 @@ fn another_lists_annex_goes_from_beside_a_later_list() {
 }
 
 #[test]
-#[should_panic(expected = "it is still there")]
 fn a_list_of_the_far_future_that_this_run_never_held_is_removed() {
     let site = Site::new(HOUR);
     let dir = site.folder.path();
     site.publish(1, 5);
     plant(&site, 30);
     fail(dir, FETCH, 1, "expired");
-    assert!(!dir.join("list.txt").exists(), "it is still there");
+    assert!(!dir.join("list.txt").exists());
+
+    plant(&site, 30);
+    let _follow = start(dir, FOLLOW);
+    assert!(eventually(|| !dir.join("list.txt").exists()));
+}
+
+/// This client's clock may be the wrong one.
+#[test]
+fn such_a_list_stays_while_no_server_tells_the_time() {
+    let site = Site::new(HOUR);
+    let dir = site.folder.path();
+    plant(&site, 30);
+    fail(dir, &format!("{FETCH} --socks5 127.0.0.1:1"), 1, "");
+    assert!(dir.join("list.txt").exists());
 }
 
 #[test]
@@ -148,7 +197,7 @@ fn another_lists_annex_goes_before_the_new_list_comes() {
     assert_eq!(succeed(dir, &line)["annex"], true);
     let new = site.publish(10, 5);
     site.meddle(OnDatagrams::Pass, OnStreams::Hold);
-    let _fetch = Running(command(dir, &line).spawn().unwrap());
+    let _fetch = start(dir, &line);
     assert!(eventually(|| site.list() == new.text()[..]));
     assert!(!dir.join("list.txt.annex").exists());
 }
@@ -158,7 +207,7 @@ fn a_later_run_fetches_only_what_has_changed_in_the_annex_unless_its_files_are_d
     let site = Site::new(HOUR);
     let (dir, line) = (site.folder.path(), format!("{FETCH} --annex"));
     let annex = dir.join("list.txt.annex");
-    let longest_reply = |list: lanternway_format::Document| {
+    let longest_reply = |list: Document| {
         site.taps.iter().for_each(|tap| drop(tap.take()));
         succeed(dir, &line);
         assert!(std::fs::read(&annex).unwrap() == list.annex_text());
@@ -199,11 +248,10 @@ fn a_bad_proxy_is_wrong_usage_and_its_password_is_not_shown() {
 
 #[test]
 fn follow_goes_on_when_its_standard_output_is_full() {
-    let site = Site::new(Duration::from_secs(1));
+    let site = with_a_list_each_second();
     let dir = site.folder.path();
-    (1..90).for_each(|period| drop(site.publish(period, 5)));
     let full = File::options().write(true).open("/dev/full").unwrap();
-    let mut follow = command(dir, &FETCH.replace("fetch", "follow"));
+    let mut follow = command(dir, FOLLOW);
     let _follow = Running(follow.stdout(full).spawn().unwrap());
     assert!(eventually(|| dir.join("list.txt").exists()));
     let first = site.list();
@@ -216,8 +264,7 @@ fn follow_gets_the_annex_of_a_stale_list_once_the_sources_agree_on_it() {
     let site = Site::new(Duration::from_secs(4));
     let (dir, stale) = (site.folder.path(), site.publish(9, 5));
     (site.taps[1..].iter()).for_each(|tap| tap.set(OnDatagrams::Drop, OnStreams::Hold));
-    let mut follow = command(dir, &(FETCH.replace("fetch", "follow") + " --annex"));
-    let _follow = Running(follow.stdout(Stdio::null()).spawn().unwrap());
+    let _follow = start(dir, &format!("{FOLLOW} --annex"));
     assert!(eventually(|| dir.join("list.txt").exists()));
     site.meddle(OnDatagrams::Pass, OnStreams::Pass);
     let annex = || fs::read(dir.join("list.txt.annex"));
@@ -233,11 +280,10 @@ fn a_client_looks_at_the_file_only_when_another_has_finished_with_it() {
     let dir = site.folder.path();
     site.publish(9, 5);
     succeed(dir, FETCH);
-    let later = site.test.sign(site.test.body(Period(10), None, Vec::new()));
+    let later = unserved(&site, 10);
     fs::remove_file(dir.join("list.txt")).unwrap();
-    let turn = File::create(dir.join(".list.txt.lock")).unwrap();
-    turn.lock().unwrap();
-    let mut fetch = Running(command(dir, FETCH).stdout(Stdio::null()).spawn().unwrap());
+    let turn = take_turn(dir);
+    let mut fetch = start(dir, FETCH);
     sleep(Duration::from_secs(1));
     assert!(!dir.join("list.txt").exists());
     fs::write(dir.join("list.txt"), later.text()).unwrap();
@@ -253,8 +299,7 @@ fn a_paused_client_does_not_set_the_file_back() {
     let dir = site.folder.path();
     let [old, new] = [9, 10].map(|period| site.publish(period, 5));
     let draft = Draft::write(&dir.join("list.txt"), old.text()).unwrap();
-    let turn = File::create(dir.join(".list.txt.lock")).unwrap();
-    turn.lock().unwrap();
+    let _turn = take_turn(dir);
     succeed(dir, FETCH);
     assert!(!draft.commit().unwrap() && site.list() == new.text()[..]);
 }
@@ -277,9 +322,8 @@ fn a_client_removes_an_expired_list_in_a_way_that_can_be_cancelled() {
     let site = Site::new(HOUR);
     let (dir, list) = (site.folder.path(), site.folder.path().join("list.txt"));
     fs::write(&list, site.publish(2, 5).text()).unwrap();
-    let turn = File::create(dir.join(".list.txt.lock")).unwrap();
-    turn.lock().unwrap();
-    let mut fetch = Running(command(dir, FETCH).stderr(Stdio::null()).spawn().unwrap());
+    let turn = take_turn(dir);
+    let mut fetch = start(dir, FETCH);
     let drafts = || {
         let paths = fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
         paths.filter(|it| it.extension().is_some_and(|it| it == "draft"))
@@ -315,10 +359,10 @@ fn another_programs_lock_on_the_folder_is_not_waited_for() {
     site.publish(10, 5);
     let folder = File::open(dir).unwrap();
     folder.lock().unwrap();
-    let start = Instant::now();
+    let began = Instant::now();
     assert_eq!(succeed(dir, &format!("{FETCH} --annex"))["annex"], true);
     // It would be waited for three times, for three seconds each.
-    assert!(start.elapsed() < Duration::from_secs(9));
+    assert!(began.elapsed() < Duration::from_secs(9));
 }
 
 #[test]
@@ -337,15 +381,8 @@ fn a_stalled_reader_of_a_pipe_gets_no_part_of_a_list_joined_to_another() {
     let (dir, pipe) = (site.folder.path(), site.folder.path().join("list.txt"));
     // Each is longer than a pipe holds.
     let lists = Vec::from_iter((1..60).map(|period| site.publish(period, 700)));
-    assert!(
-        Command::new("mkfifo")
-            .arg(&pipe)
-            .status()
-            .unwrap()
-            .success()
-    );
-    let mut follow = command(dir, &FETCH.replace("fetch", "follow"));
-    let _follow = Running(follow.stdout(Stdio::null()).spawn().unwrap());
+    make_pipe(&pipe);
+    let _follow = start(dir, FOLLOW);
     let (mut reader, mut read) = (File::open(&pipe).unwrap(), vec![0]);
     reader.read_exact(&mut read).unwrap();
     sleep(Duration::from_secs(6));
@@ -356,15 +393,14 @@ fn a_stalled_reader_of_a_pipe_gets_no_part_of_a_list_joined_to_another() {
 #[test]
 #[ignore = "long"]
 fn follow_goes_on_and_can_be_stopped_when_nobody_reads_what_it_prints() {
-    let site = Site::new(Duration::from_secs(1));
+    let site = with_a_list_each_second();
     let dir = site.folder.path();
-    (1..90).for_each(|period| drop(site.publish(period, 5)));
     let (mut full, _unread) = UnixStream::pair().unwrap();
     full.set_nonblocking(true).unwrap();
     while full.write(b"\n").is_ok() {}
     full.set_nonblocking(false).unwrap();
     let full = || OwnedFd::from(full.try_clone().unwrap());
-    let line = FETCH.replace("fetch", "follow") + " --log-level debug";
+    let line = format!("{FOLLOW} --log-level debug");
     let follow = command(dir, &line).stdout(full()).stderr(full()).spawn();
     let mut follow = Running(follow.unwrap());
     assert!(eventually(|| dir.join("list.txt").exists()));
@@ -372,17 +408,14 @@ fn follow_goes_on_and_can_be_stopped_when_nobody_reads_what_it_prints() {
         let list = site.list();
         assert!(eventually(|| site.list() != list));
     }
-    let signal = format!("kill -TERM {}", follow.0.id());
-    Command::new("sh").args(["-c", &signal]).status().unwrap();
-    assert!(eventually(|| follow.0.try_wait().unwrap().is_some()));
-    assert!(follow.0.wait().unwrap().success());
+    assert_ends_at_a_signal(&mut follow);
 }
 
 #[test]
 fn a_void_list_is_taken_out_of_the_file_by_fetch_and_by_follow() {
     let site = Site::new(HOUR);
     let (dir, list) = (site.folder.path(), site.folder.path().join("list.txt"));
-    let void = site.test.sign(site.test.body(Period(10), None, Vec::new()));
+    let void = unserved(&site, 10);
     let network = File::options().append(true).open(dir.join("network.toml"));
     writeln!(network.unwrap(), "[[void]]\nfirst = 10\nlast = 10").unwrap();
     fs::write(&list, void.text()).unwrap();
@@ -390,8 +423,7 @@ fn a_void_list_is_taken_out_of_the_file_by_fetch_and_by_follow() {
     assert!(!list.exists());
 
     fs::write(&list, void.text()).unwrap();
-    let mut follow = command(dir, &FETCH.replace("fetch", "follow"));
-    let _follow = Running(follow.spawn().unwrap());
+    let _follow = start(dir, FOLLOW);
     assert!(eventually(|| !list.exists()));
 }
 
@@ -424,16 +456,7 @@ fn an_outdated_annex_gives_up_its_room_to_the_next_list() {
         cat /dev/zero > small/list.txt.annex
         \"$0\" {fetch} --annex && cp small/list.txt list.txt"
     );
-    let mut command = Command::new("unshare");
-    command.args([
-        "--map-root-user",
-        "--mount",
-        "sh",
-        "-c",
-        &script,
-        crate::support::PROGRAM,
-    ]);
-    let outcome = command.current_dir(site.folder.path()).output().unwrap();
+    let outcome = with_own_mounts(&site, &script).output().unwrap();
     assert!(outcome.status.success(), "{outcome:?}");
     assert!(site.list() == list.text()[..]);
 }
@@ -451,9 +474,7 @@ fn a_mounted_file_gets_the_list_even_in_a_read_only_folder() {
              && mount -o remount,bind,{mode} root && exec \"$0\" {}",
             FETCH.replace("list.txt", "root/list")
         );
-        let mut container = Command::new("unshare");
-        container.args(["--map-root-user", "--mount", "sh", "-c", &script]);
-        container.arg(crate::support::PROGRAM).current_dir(dir);
+        let mut container = with_own_mounts(&site, &script);
         let ended = container.output().unwrap();
         assert!(ended.status.success(), "{ended:?}");
         assert!(site.list() == list.text()[..]);
@@ -463,11 +484,8 @@ fn a_mounted_file_gets_the_list_even_in_a_read_only_folder() {
 /// Runs a command whose `file` is mounted by itself.
 fn with_mounted(file: &str, site: &Site, line: &str) -> Running {
     let script = format!("mount --bind {file} {file} && exec \"$0\" {line} 2>log");
-    let mut container = Command::new("unshare");
-    container.args(["--map-root-user", "--mount", "sh", "-c", &script]);
-    container.arg(crate::support::PROGRAM);
-    container.current_dir(&site.folder).stdout(Stdio::null());
-    Running(container.spawn().unwrap())
+    let mut container = with_own_mounts(site, &script);
+    Running(container.stdout(Stdio::null()).spawn().unwrap())
 }
 
 #[test]
@@ -481,7 +499,7 @@ fn a_mounted_file_is_not_changed_under_its_readers_lock_and_follow_waits_for_tha
         fs::write(dir.join("list.txt"), old.text()).unwrap();
         let reader = File::open(dir.join("list.txt")).unwrap();
         reader.lock_shared().unwrap();
-        let _follow = with_mounted("list.txt", &site, &FETCH.replace("fetch", "follow"));
+        let _follow = with_mounted("list.txt", &site, FOLLOW);
         let log = || fs::read_to_string(dir.join("log")).unwrap_or_default();
         assert!(eventually(|| log().contains("holds its lock")), "{}", log());
         assert!(site.list() == old.text()[..], "{}", log());
@@ -511,10 +529,8 @@ fn kill_in_a_mounted_write(site: &Site) {
         "mount --bind list.txt list.txt && exec strace -f -P list.txt \
          -e inject=ftruncate:error=EIO:signal=KILL:when=2 prlimit --fsize=1000 \"$0\" {FETCH}"
     );
-    let mut container = Command::new("unshare");
-    container.args(["--map-root-user", "--mount", "sh", "-c", &script]);
-    container.arg(crate::support::PROGRAM);
-    let ended = container.current_dir(&site.folder).output().unwrap();
+    let mut container = with_own_mounts(site, &script);
+    let ended = container.output().unwrap();
     assert_eq!(ended.status.signal(), Some(9), "{ended:?}");
 }
 
@@ -544,9 +560,7 @@ fn a_mounted_file_is_synced_before_its_first_byte() {
         "mount --bind list.txt list.txt && exec strace -f -qq -P list.txt -o calls \
          -e write,fsync,fdatasync \"$0\" {FETCH}"
     );
-    let mut container = Command::new("unshare");
-    container.args(["--map-root-user", "--mount", "sh", "-c", &script]);
-    container.arg(crate::support::PROGRAM).current_dir(dir);
+    let mut container = with_own_mounts(&site, &script);
     assert!(container.output().unwrap().status.success());
     let calls = fs::read_to_string(dir.join("calls")).unwrap();
     let are_syncs = Vec::from_iter(calls.lines().map(|it| it.contains("sync(")));
