@@ -119,6 +119,7 @@ fn seeds() -> Vec<Vec<u8>> {
         wait_ms: 0,
         token: [1; 8],
         range: 0..5 << 10,
+        base: None,
     });
     let answer = |kind| binary::encode(&Answer { now_s: 1, kind });
     vec![

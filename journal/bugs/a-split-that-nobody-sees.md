@@ -33,4 +33,17 @@ My first argument was too strong. The guard has just read the period held in the
 
 A tester, a model, found that a short absence can do. If the twin differs only in lines that a delta replaces whole, such as the random value, the honest delta fits it. A client that skips the next list sees no `parent` line either. Mirrors aren't affected, by reading, since their deltas go through each list.
 
-The client has nothing to compare: a delta names only its base's period, and the later list's log can't be checked without the lists between. A server could add its base's digest to the sealed answer, and a mismatch could then count as a delta that doesn't fit. That changes the answer's format, and hasn't been tried. `a_victim_learns_of_a_twin_that_differs_only_in_lines_which_a_delta_replaces` is expected to fail.
+The client had nothing to compare: a delta names only its base's period, and the later list's log can't be checked without the lists between.
+
+| Option | Verdict |
+|---|---|
+| Make the delta depend on the base's digest | By reading, the format has no way to say that which a decoder of release 0.6 would take |
+| Put the digest in the question | The server would learn at once that this client is a victim |
+| Take the list, and warn on the first server's word | Any guard could raise a false alarm at all of its clients |
+| **The answer names the base, for one who asks** | Chosen. A mismatch counts as a delta that doesn't fit, so it takes three authorities to confirm it, as before |
+
+**Tests.** `a_victim_learns_of_a_twin_that_differs_only_in_lines_which_a_delta_replaces` was expected to fail, and passes. `a_twin_that_the_delta_fits_is_found_by_datagram_and_on_a_stream` has real servers, and `every_kind_of_delta_names_its_base_and_only_to_one_who_asks` covers maps, goals and two steps.
+
+**Cost.** An answer with a lag over 1 has 32 bytes more, which shows the path that both ends are newer than release 0.6. The lab's herd doesn't ask for them. A victim of such a twin now needs a snapshot, as other victims do.
+
+**What remains.** No base is named by a server of release 0.6, by one whose key is unknown, or to a client whose slow clock makes it think that it has missed no list. Such a twin then goes unseen (`a_victim_learns_of_such_a_twin_from_servers_that_name_no_base` is expected to fail). A liar can leave it out too, but could already make a delta from the twin.

@@ -230,6 +230,7 @@ impl Client {
         let held_bytes =
             (self.held().lists.newest().or(base.as_ref())).map_or(0, |it| it.text_bytes());
         let job = Job {
+            base_digest: base.as_ref().map(|base| base.digest()),
             form: base.as_ref().map(|base| base.form()).unwrap_or_default(),
             starts_with_map: assembler.may_ask_for_map,
             prefix: prefix.as_ref(),

@@ -29,7 +29,7 @@ mod watches;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_format::{Form, Period};
+use lanternway_format::{Digest, Form, Period};
 use lanternway_net::seal::Hint;
 
 pub use self::caches::{Caches, Server};
@@ -48,6 +48,8 @@ pub struct Job<'a> {
     pub caches: &'a Caches,
     /// The period that requests name, and that deltas start from.
     pub base: Option<Period>,
+    /// That list's digest. A server that says that its delta starts from another has sent one that doesn't fit.
+    pub base_digest: Option<Digest>,
     /// What to ask for. One who asks for the map may still be sent the list's snapshot: the document may have no
     /// map, or the server may keep none. The [`Receiver`] must pass the codec's errors on as they are.
     pub form: Form,
@@ -104,6 +106,7 @@ impl<'a> Job<'a> {
         Self {
             caches,
             base: held,
+            base_digest: None,
             form: Form::List,
             starts_with_map: false,
             newest: held,

@@ -621,6 +621,7 @@ fn a_delta_that_is_offered_without_a_token_can_still_be_pulled() {
         wait_ms: 0,
         token: [0; 8],
         range: 0..0,
+        base: None,
     };
     let (mut puller, mut flight) = (Puller::default(), FirstFlight::new(Duration::ZERO, now));
     flight.add(now, DATAGRAM_BYTES);
@@ -641,6 +642,7 @@ fn rate_after_another_guard(spread_ms: u64, last_bytes: usize, own_bytes: usize)
         wait_ms: 0,
         token: [1; 8],
         range: 0..0,
+        base: None,
     };
     let mut puller = Puller::default();
     for (link, sent, spread, last_bytes) in [(0, 0, spread_ms, last_bytes), (1, 500, 1, own_bytes)]

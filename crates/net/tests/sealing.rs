@@ -284,6 +284,7 @@ fn the_example_of_a_pull_on_the_format_page_is_right() {
         wait_ms: 0,
         token: [4; 8],
         range: 0..3,
+        base: None,
     };
     assert_eq!(
         reader.answer().unwrap().kind,

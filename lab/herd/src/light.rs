@@ -46,6 +46,7 @@ pub(crate) async fn run(
         let caches = (newest.as_ref()).map_or(&library.fallbacks, |held| &held.caches);
         let attempt = retries.next_try(schedule, caches, newest_period, now);
         let job = Job {
+            base_digest: None,
             hinted: &[],
             starts_with_map: false,
             caches,

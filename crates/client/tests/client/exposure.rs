@@ -339,6 +339,7 @@ fn false_blocks(opened: &Opened, period: u64) -> Vec<u8> {
         wait_ms: 0,
         token: [0; 8],
         range,
+        base: None,
     });
     opened.reply(&Answer { now_s: 0, kind }, &body)
 }

@@ -205,6 +205,7 @@ impl Server {
                     outline,
                     wait_ms,
                     token: self.instead(TOKEN, &[[0; 8]]),
+                    base: None,
                 };
                 if let Some(room) = room {
                     let kind = AnswerKind::Blocks(blocks.clone());

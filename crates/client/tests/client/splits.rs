@@ -83,23 +83,48 @@ async fn a_victim_learns_of_a_split_that_the_servers_no_longer_keep() {
     assert_eq!(evidence(&client).len(), 1, "the split goes unseen");
 }
 
-/// A known issue: see journal/bugs/a-split-that-nobody-sees.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the split goes unseen")]
-async fn a_victim_learns_of_a_twin_that_differs_only_in_lines_which_a_delta_replaces() {
+/// The client holds a list of period 98 with the random value `held`, and the servers one with the value 1. Each says
+/// that its delta starts from the list with the value that `named` gives for it.
+async fn skip_a_list(held: u8, named: fn(u16) -> Option<u8>) -> (Via, Vec<(u64, bool)>) {
     let stage = Stage::new(HOUR, FALLBACKS);
-    let [true_one, twin] = [1, 2].map(|value| {
+    let with_value = |value| {
         let mut body = Body::clone(stage.list(98, &[], 0..30).body());
         body.random.insert(Default::default()).value.0[0] = value;
         stage.test.sign(body)
-    });
-    publish(
-        &stage,
-        &[&true_one, &child(&stage, &child(&stage, &true_one))],
-    );
-    let client = stage.client().holding(twin).build().unwrap();
-    assert_eq!(client.refresh().await.unwrap().via, Via::Delta);
-    assert_eq!(evidence(&client).len(), 1, "the split goes unseen");
+    };
+    let true_one = with_value(1);
+    let content = holding(&[&true_one, &child(&stage, &child(&stage, &true_one))]);
+    for number in FALLBACKS.chain(AUTHORITIES) {
+        let base = named(number).map(|it| with_value(it).digest());
+        let (content, now) = (content.clone(), stage.now());
+        stage.put(number, move |call| {
+            answer_naming(base, call, number, now, content.clone(), NO_QUEUE)
+        });
+    }
+    let client = stage.client().holding(with_value(held)).build().unwrap();
+    let refreshed = client.refresh().await.unwrap();
+    assert_eq!(refreshed.directory.period(), Period(100));
+    (refreshed.via, evidence(&client))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_victim_learns_of_a_twin_that_differs_only_in_lines_which_a_delta_replaces() {
+    let found = skip_a_list(2, |_| Some(1)).await;
+    assert_eq!(found, (Via::Snapshot, vec![(98, true)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_fallbacks_and_two_authorities_that_name_a_false_base_raise_no_alarm() {
+    let named = |number| Some(if number < AUTHORITY + 2 { 2 } else { 1 });
+    assert_eq!(skip_a_list(1, named).await, (Via::Delta, vec![]));
+}
+
+/// A known issue: see journal/bugs/a-split-that-nobody-sees.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the split goes unseen")]
+async fn a_victim_learns_of_such_a_twin_from_servers_that_name_no_base() {
+    let (_, evidence) = skip_a_list(2, |_| None).await;
+    assert_eq!(evidence.len(), 1, "the split goes unseen");
 }
 
 /// Until the top, a request that names nothing is offered the twin. Whoever showed the client its list

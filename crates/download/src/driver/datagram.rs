@@ -42,7 +42,7 @@ pub(super) async fn exchange(
     let carrier = match &answer.kind {
         AnswerKind::Blocks(blocks) => {
             if let Some(body) = blocks.whole(&body).filter(|_| super::is_for_all(&ask)) {
-                outbox.tell_sealed(super::as_body(&answer));
+                outbox.tell_as_body(&answer);
                 outbox.tell_body(body, wire_bytes);
                 return Ok(());
             }

@@ -186,7 +186,7 @@ async fn read_whole(
     let head_bytes =
         wire_bytes.saturating_sub(answer.body_bytes() * usize::from(reader.is_complete()));
     outbox.count_answer(answer, head_bytes);
-    outbox.tell_sealed(super::as_body(answer));
+    outbox.tell_as_body(answer);
     wire_bytes -= head_bytes;
     loop {
         let body = match is_padded {

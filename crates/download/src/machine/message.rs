@@ -176,6 +176,8 @@ pub enum Answer {
     TooLarge(Head),
     /// The whole update follows.
     Body(Head),
+    /// Its delta starts from another list of the period named than the one held.
+    OtherBase,
 }
 
 /// What a server claims about an update.

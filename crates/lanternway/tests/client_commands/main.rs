@@ -186,6 +186,25 @@ fn the_bytes_that_fetch_reports_include_the_signatures_of_a_sealed_delta() {
 }
 
 #[test]
+fn a_twin_that_the_delta_fits_is_found_by_datagram_and_on_a_stream() {
+    for datagrams in [OnDatagrams::Pass, OnDatagrams::Drop] {
+        let site = Site::new(HOUR);
+        let lists = [7, 8, 9, 10].map(|period| site.publish(period, 5));
+        let mut twin = lanternway_format::Body::clone(lists[1].body());
+        twin.votes.0[0] ^= 1;
+        site.hold(&site.test.sign(twin));
+        site.meddle(datagrams, OnStreams::Pass);
+        let server = site.caches[0].profile.ipv4.unwrap();
+        let fetched = succeed(
+            site.folder.path(),
+            &format!("{FETCH} --from http://{server}"),
+        );
+        assert_eq!(fetched["splits"][0]["period"], 8, "{fetched}");
+        assert!(site.list() == lists[3].text()[..]);
+    }
+}
+
+#[test]
 fn fetch_keeps_its_list_when_every_server_is_gone_and_says_why_it_has_none() {
     let mut site = Site::new(HOUR);
     site.publish(10, 5);

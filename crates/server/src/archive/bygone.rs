@@ -91,7 +91,7 @@ impl Shared {
                 let base = base.as_ref().map(|(body, digest)| (&**body, *digest));
                 let bytes = target.delta_from(base, asked)?;
                 let bytes = self.index().bygone.count(asker, bytes)?;
-                Finished::new(item.target, bytes)
+                Finished::update(item.target, bytes, base.map(|it| it.1))
             }
         };
         let built = &mut self.index().bygone.built;

@@ -75,6 +75,11 @@ impl Past {
         Some((body, last.digest))
     }
 
+    pub(super) fn digest(&self, period: Period) -> Option<Digest> {
+        let newest = self.newest.as_ref().filter(|it| it.0.period == period);
+        (newest.map(|it| it.1)).or_else(|| Some(self.steps.get(&period)?.digest))
+    }
+
     pub(super) fn begin_read(&mut self, period: Period) {
         self.reading = Some(period);
     }

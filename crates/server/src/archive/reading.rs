@@ -97,7 +97,7 @@ impl Shared {
         index.bygone.clear();
     }
 
-    fn past(&self) -> MutexGuard<'_, Past> {
+    pub(super) fn past(&self) -> MutexGuard<'_, Past> {
         self.past.lock().expect("no panic under the lock")
     }
 

@@ -51,6 +51,8 @@ pub(crate) struct Finished {
     pub(crate) content: Content,
     pub(crate) etag: HeaderValue,
     pub(crate) period: HeaderValue,
+    /// The digest of the document that a client's delta starts from.
+    pub(crate) base: Option<Digest>,
     file: OnceLock<File>,
     outline: OnceLock<Outline>,
     /// A client's delta, parted where its signatures begin. Each question needs those of its whole bucket.
@@ -86,6 +88,14 @@ impl Finished {
         Arc::new(Self::hashed(period, bytes))
     }
 
+    /// An update for clients.
+    pub(super) fn update(period: Period, bytes: Bytes, base: Option<Digest>) -> Arc<Self> {
+        Arc::new(Self {
+            base,
+            ..Self::hashed(period, bytes)
+        })
+    }
+
     /// `text` has the same bytes, and is what is sent.
     pub(super) fn text(period: Period, bytes: Bytes, text: Text) -> Arc<Self> {
         Arc::new(Self {
@@ -96,8 +106,14 @@ impl Finished {
     }
 
     /// Two steps, which share their `unsigned` bytes with other replies.
-    pub(super) fn steps(period: Period, unsigned: Padded, signatures: Bytes) -> Arc<Self> {
+    pub(super) fn steps(
+        period: Period,
+        unsigned: Padded,
+        signatures: Bytes,
+        base: Option<Digest>,
+    ) -> Arc<Self> {
         Arc::new(Self {
+            base,
             content: Content::Memory(unsigned),
             ..Self::hashed(period, signatures)
         })
@@ -110,6 +126,7 @@ impl Finished {
             bytes,
             etag: etag.try_into().expect("hex digits"),
             period: period.0.into(),
+            base: None,
             file: OnceLock::new(),
             outline: OnceLock::new(),
             split: OnceLock::new(),

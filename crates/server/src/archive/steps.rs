@@ -53,14 +53,16 @@ impl Shared {
         };
         let last = obtain_last(Item { target, form })?;
         let (end, signatures) = split_signatures(&last.bytes, 0);
+        let base = first.as_ref().unwrap_or(&last).base;
         let Some((start, earlier)) = first.map(|it| split_signatures(&it.bytes, 1)) else {
-            return Some(Finished::steps(target, end.into(), signatures));
+            return Some(Finished::steps(target, end.into(), signatures, base));
         };
         let signatures = join_signatures(&earlier, &signatures).into();
         Some(Finished::steps(
             target,
             Padded::joined([start, end]),
             signatures,
+            base,
         ))
     }
 

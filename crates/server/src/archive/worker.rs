@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use lanternway_codec::{encode_annex, encode_from, encode_map, encode_with_lean};
-use lanternway_format::{Period, UnverifiedDocument, UnverifiedLean, parts::Map};
+use lanternway_format::{Digest, Period, UnverifiedDocument, UnverifiedLean, parts::Map};
 
 use crate::restart::contained;
 
@@ -103,7 +103,15 @@ impl Shared {
                     encode_annex(body.as_deref(), &target()?)
                 }
             };
-            Some(Finished::new(item.target, bytes.into_boxed_slice().into()))
+            let base = item
+                .form
+                .clients_base()
+                .and_then(|it| self.digest_at_hand(it));
+            Some(Finished::update(
+                item.target,
+                bytes.into_boxed_slice().into(),
+                base,
+            ))
         };
         self.finish(item, contained(finished).flatten());
     }
@@ -137,6 +145,12 @@ impl Shared {
             None => (self.read_lean(base)).map(|(list, digest)| (Map::of(&list), digest))?,
         };
         Some(encode_map(Some((&old, digest)), &map))
+    }
+
+    /// The digest of a document that a delta has just been built from.
+    fn digest_at_hand(&self, period: Period) -> Option<Digest> {
+        let of_map = self.built_map(period).map(|it| it.digest());
+        of_map.or_else(|| self.past().digest(period))
     }
 
     pub(super) fn built_map(&self, period: Period) -> Option<UnverifiedLean> {

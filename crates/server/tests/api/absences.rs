@@ -78,16 +78,22 @@ impl World {
         (client, refresh.via, list.form())
     }
 
-    /// Whether the answer is the snapshot's outline, its delta, and the length of the reply.
-    async fn answer(&self, what: &Ask) -> (bool, Vec<u8>, usize) {
+    /// The reply as it is read, and its length.
+    async fn reply(&self, what: &Ask) -> (lanternway_net::seal::ReplyReader, usize) {
         let question = Question::new(&server_key().public(), what).unwrap();
         let request = post(wire::SEALED_PATH, question.bytes().to_vec().into());
         let reply = ask(self.host.address, request).await.into_body();
         let mut reader = question.reader();
         reader.push(&reply).unwrap();
+        (reader, reply.len())
+    }
+
+    /// Whether the answer is the snapshot's outline, its delta, and the length of the reply.
+    async fn answer(&self, what: &Ask) -> (bool, Vec<u8>, usize) {
+        let (mut reader, length) = self.reply(what).await;
         let is_snapshot = matches!(reader.answer().unwrap().kind, AnswerKind::Outline(_));
         let delta = reader.take_delta().unwrap_or_default();
-        (is_snapshot, delta.into(), reply.len())
+        (is_snapshot, delta.into(), length)
     }
 }
 
@@ -269,6 +275,36 @@ async fn an_update_to_an_earlier_list_is_what_it_was_for_a_week() {
     }
     let snapshot = fetch(now.host.address, &wire::snapshot_path(200)).await;
     assert!(*snapshot.body() == encode_lean(None, now.document(200)));
+}
+
+#[tokio::test]
+async fn every_kind_of_delta_names_its_base_and_only_to_one_who_asks() {
+    let periods = (20..=30).chain(196..=200).chain(215..=221);
+    let world = World::new(periods, 221, |_, body| testing::prove_keys(body));
+    let asks = [
+        after(218, 221),
+        after(20, 221),
+        to_goal(197, 200),
+        to_goal(20, 200),
+    ];
+    for (ask, form) in asks
+        .iter()
+        .flat_map(|it| [(it, Form::List), (it, Form::Map)])
+    {
+        for wants_base in [false, true] {
+            let ask = Ask {
+                form,
+                wants_base,
+                ..ask.clone()
+            };
+            let (reader, _) = world.reply(&ask).await;
+            let AnswerKind::Blocks(blocks) = &reader.answer().unwrap().kind else {
+                panic!("no delta for {ask:?}");
+            };
+            let base = wants_base.then(|| world.document(ask.held).digest());
+            assert_eq!(blocks.base, base, "{ask:?}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -197,6 +197,7 @@ impl Hostile {
                     wait_ms,
                     token,
                     range,
+                    base: None,
                 });
             }
             (AnswerKind::Outline(outline), _) => self.spoil_outline(outline),

@@ -48,6 +48,7 @@ pub(super) async fn answer(
                     wait_ms: 0,
                     token: Token::default(),
                     range: 0..length,
+                    base: None,
                 }),
                 None => AnswerKind::Body {
                     period,
