@@ -28,6 +28,7 @@ pub struct Trust {
     committees: Vec<Arc<Committee>>,
     revocations: Revocations,
     voidings: Arc<Voidings>,
+    heeds_voidings: bool,
     newest: Period,
     digest: Option<Digest>,
     height: Height,
@@ -46,11 +47,23 @@ impl Trust {
             handovers: Vec::new(),
             revocations: Revocations::default(),
             voidings: Arc::default(),
+            heeds_voidings: true,
             newest: Period(0),
             digest: None,
             height: Height::ZERO,
             signatures: Arc::default(),
             good_signatures: Arc::default(),
+        }
+    }
+
+    /// The same for a server, to which only the network file says what is void.
+    ///
+    /// Its operator is given each new file. If a list could overrule that, a server that has missed the undoing of a
+    /// voiding would refuse every true list until the periods were over.
+    pub fn of_server(network: impl Into<Arc<Network>>) -> Self {
+        Self {
+            heeds_voidings: false,
+            ..Self::new(network)
         }
     }
 
@@ -161,7 +174,8 @@ impl Trust {
     pub fn is_void(&self, period: Period) -> bool {
         let mut runs = self.voidings.0.keys();
         self.network.is_void(period)
-            || period > self.newest
+            || self.heeds_voidings
+                && period > self.newest
                 && runs.any(|it| (it.first..=it.last).contains(&period))
                 && !self.has_lapsed(&self.signatures, period)
     }

@@ -79,7 +79,7 @@ impl Progress {
 
     /// Goes by this list, which is the store's newest.
     pub fn learn(&mut self, newest: Option<&Document>) {
-        self.trust = Trust::new(self.trust.network().clone());
+        self.trust = Trust::of_server(self.trust.network().clone());
         newest
             .into_iter()
             .for_each(|list| self.trust.learn_at(list, system_time()));

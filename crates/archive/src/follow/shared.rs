@@ -50,7 +50,7 @@ impl Shared {
         network: Arc<Network>,
         named: Vec<Endpoint>,
     ) -> Result<Self, FileError> {
-        let progress = Progress::new(Trust::new(network.clone()), named, tick(&network));
+        let progress = Progress::new(Trust::of_server(network.clone()), named, tick(&network));
         let replies = Replies::new(tick(&network));
         let store = Arc::new(Store::open(folder, network)?);
         Ok(Self {

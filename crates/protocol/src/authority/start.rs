@@ -39,7 +39,7 @@ impl Authority {
             now,
         } = start;
         let first_key = signer.certificate;
-        let mut cx = Context::new(Trust::new(network), signer, now);
+        let mut cx = Context::new(Trust::of_server(network), signer, now);
         let mut effects = Effects::new(cx.identity, judge, now.monotonic);
         let mut stored = forget_void_rounds(&cx, &mut effects, stored)?;
         let mut seating = Seating::restore(&cx, &mut effects, &stored)?;

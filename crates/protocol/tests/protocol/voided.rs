@@ -378,3 +378,20 @@ fn a_pledge_that_was_made_after_the_voiding_outlasts_clocks_that_are_behind() {
     rig.wait(PING);
     assert_eq!(released(&rig), Some(handover.from.0));
 }
+
+#[test]
+fn an_authority_that_has_missed_the_undoing_of_a_voiding_takes_the_true_documents() {
+    let mut rig = Rig::with(|body| {
+        let (first, last) = (body.period.next(), Period(9000));
+        (body.voidings.0).insert(VoidPeriods { first, last }, body.height);
+    });
+    let mut missed = rig.child(rig.newest().period().next());
+    missed.voidings.0.clear();
+    let missed = rig.net.sign(missed);
+    let later = (rig.net).body(missed.period().next(), Some(&missed), Vec::new());
+    let later = rig.net.sign_by(later, 0..9);
+    rig.stop_for(3 * PERIOD);
+    rig.restart();
+    rig.give(Input::Document(later.clone())).unwrap();
+    assert_eq!(rig.newest().id(), later.id());
+}

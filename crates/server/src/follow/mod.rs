@@ -96,7 +96,7 @@ impl Follower {
             own_address: own_address.map(Endpoint::from),
             transport: Arc::new(Tcp),
             rng: StdRng::from_rng(&mut rand::rng()).into(),
-            trust: Mutex::new(Trust::new(network)),
+            trust: Mutex::new(Trust::of_server(network)),
             start: Mutex::default(),
             checking: tokio::sync::Mutex::default(),
             confirmed: watch::Sender::new(false),

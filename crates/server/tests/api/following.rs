@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use http::StatusCode;
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{NetworkFile, Period, UnknownLine};
+use lanternway_format::{NetworkFile, Period, UnknownLine, VoidPeriods};
 use lanternway_net::{Clock, wire};
 use lanternway_server::{Archive, Follower, Limits, Server};
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
@@ -398,4 +398,25 @@ async fn a_cache_whose_polls_all_go_unanswered_gets_the_document_long_before_its
     .await;
     following.abort();
     serving.abort();
+}
+
+#[tokio::test]
+async fn a_cache_that_has_missed_the_undoing_of_a_voiding_takes_the_true_lists() {
+    let upstream = free_address();
+    let test = network_at(14, |file| authorities_at(upstream, file));
+    let mut voiding = test.body(Period(11), None, relays(10));
+    let (first, last) = (Period(12), Period(9000));
+    (voiding.voidings.0).insert(VoidPeriods { first, last }, voiding.height);
+    let held = [test.sign(voiding)];
+    let missed = test.sign(test.body(Period(13), Some(&held[0]), relays(10)));
+    let later = [test.sign(test.body(Period(14), Some(&missed), relays(10)))];
+    let source = Host::closed(upstream, &test, &later, Limits::default());
+    source.gate.open();
+    let cache = Host::closed(free_address(), &test, &held, Limits::default());
+    let following = follow(&test, &cache);
+    eventually("it has the true list", async || {
+        cache.archive.periods().contains(&Period(14))
+    })
+    .await;
+    following.abort();
 }

@@ -1,4 +1,4 @@
-use lanternway_format::testing::TestNetwork;
+use lanternway_format::{VoidPeriods, testing::TestNetwork};
 
 use super::*;
 use crate::Store;
@@ -219,4 +219,18 @@ fn each_source_is_asked_for_a_passed_over_list_before_any_votes_until_it_denies_
         first == Want::Skipped(Period(30))
     });
     assert_eq!(is_first, [true, true, false]);
+}
+
+#[test]
+fn an_archive_that_has_missed_the_undoing_of_a_voiding_takes_the_true_lists() {
+    let net = network();
+    let mut voiding = net.body(Period(57), None, Vec::new());
+    let (first, last) = (Period(58), Period(9000));
+    (voiding.voidings.0).insert(VoidPeriods { first, last }, voiding.height);
+    let held = net.sign(voiding);
+    let missed = net.sign(net.body(Period(59), Some(&held), Vec::new()));
+    let mut progress = Progress::new(net.trust(), Vec::new(), TICK);
+    progress.learn(Some(&held));
+    let later = net.body(Period(60), Some(&missed), Vec::new());
+    assert!(!progress.trust.voids(&later));
 }
