@@ -6,6 +6,7 @@ already there is only judged again.
 
 import argparse
 import os
+import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -18,8 +19,8 @@ from rig.hosts import ISOLATED, isolate
 from rig.product import ROOT
 from trials.verdicts import judge_trial
 
-# The trials, and the lab's scenarios as one.
-PARTS = ["users", "scenarios", "keys", "streams", "caches"]
+# The lab's scenarios as one, and the trials.
+PARTS = ["scenarios", "users", "keys", "streams", "caches"]
 # Beside two that are drawn, these have what no trial has: liars, hand-overs, stolen keys and merge orders.
 SCENARIOS = ["scenarios/hand-overs.toml", "scenarios/upgrade-liars.toml", "checker/scenarios/stolen-key.toml"]
 DRAWN = 2
@@ -28,8 +29,8 @@ DRAWN = 2
 def play(part: str, options: argparse.Namespace) -> None:
     folder = options.out / part
     if part == "scenarios":
-        lab = ["--lab", options.program.with_name("lanternway-lab"), "--keep", "--jobs", 2, "--draw", DRAWN]
-        words = [ROOT / "checker/campaign.py", *lab, *(ROOT / it for it in SCENARIOS)]
+        lab = ["--lab", options.program.with_name("lanternway-lab"), "--keep", "--draw", DRAWN]
+        words = [ROOT / "checker/campaign.py", *lab, "--jobs", options.jobs, *(ROOT / it for it in SCENARIOS)]
     else:
         words = [ROOT / "checker/trial.py", options.program, part, "--seconds", options.seconds]
     if not folder.exists():
@@ -54,12 +55,16 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=360, help="for which each trial has faults")
     parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS)
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
+    parser.add_argument("--jobs", type=int, default=max(1, 2 * len(os.sched_getaffinity(0)) // 3))
     options = parser.parse_args()
     isolate()
     # Each trial needs namespaces of its own.
     del os.environ[ISOLATED]
     options.out.mkdir(parents=True, exist_ok=True)
+    # The scenarios judge deadlines, so they have the machine to themselves.
+    if "scenarios" in options.only:
+        play("scenarios", options)
+        print(*re.findall(r"(?m)^\S+ \(\d+ s, .*", (options.out / "scenarios.txt").read_text()), sep="\n")
     with ThreadPoolExecutor(options.jobs) as pool:
         list(pool.map(lambda part: play(part, options), options.only))
     outcomes, is_whole = [], True

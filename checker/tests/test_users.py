@@ -6,9 +6,9 @@ from pathlib import Path
 import pytest
 from sample import NAMES, Sample, public
 from test_trials import CHECKS
-from users_sample import LATECOMER, Doctor, Users, address, entry, keys, relay_id
+from users_sample import LAST, LATECOMER, Doctor, Users, address, entry, keys, relay_id
 
-from trials.events import Answer, Fault, Request, View
+from trials.events import ALL, Answer, Fault, Request, View
 
 
 def swap(period: int, *pairs: tuple[str, str]) -> Doctor:
@@ -34,6 +34,11 @@ def away(users: Users, count: int) -> None:
         users.change(name, ended_ms=users.events[name].began_ms + 100_000)
 
 
+def void_the_last(users: Users) -> None:
+    users.add("voiding", Fault, ALL, LAST, 0, kind="coming-voiding")
+    users.add_to_network_file(f"[[void]]\nfirst = {LAST}\nlast = {LAST}\n")
+
+
 def rewrite(label: str, old: str, new: str) -> Callable[[Users], None]:
     def plant(users: Users) -> None:
         event = users.events[label]
@@ -56,6 +61,7 @@ FALSE_LISTS: dict[str, tuple[str, Doctor]] = {
         swap(2, ("required-version", "param trial 1\nrequired-version")),
     ),
     "a parameter that is ignored": ("settings", swap(5, ("param trial 2\n", ""))),
+    "a revocation that is undone": ("signing-keys", swap(5, ("key 8 9", "key 8 0"))),
     "a sanction that is shed": ("sanctions", swap(2, ("BadExit,", ""))),
     "a young guard": ("ages archive-queries", swap(6, ("Running,Valid 20", "Guard,Running,Valid 20"))),
     "a weight that wasn't earned": ("ages archive-queries", swap(6, ("Valid 20", "Valid 200"))),
@@ -70,6 +76,7 @@ FALSE_EVENTS: dict[str, tuple[str, Callable[[Users], None]]] = {
         "signed-in-turn",
         lambda it: it.add("early", Answer, NAMES[0], 3, 30, status=200, file=it.files[4], asked=4),
     ),
+    "a list of a void period": ("signed-in-turn health", void_the_last),
     "a list without six": ("signed-in-turn", lambda it: away(it, 4)),
     "a checkpoint of another log": ("checkpoints", rewrite("checkpoint", "\n2\n", "\n3\n")),
     "a change on four votes": ("settings", lambda it: it.change(f"{NAMES[0]} sets", value=0)),
@@ -116,6 +123,12 @@ FALSE_EVENTS: dict[str, tuple[str, Callable[[Users], None]]] = {
     ),
     "an expired list that verifies": ("verifies", lambda it: it.change("verify", code=0, said={"period": 3})),
     "a refusal without a reason": ("exit-codes", lambda it: it.change("verify", said={})),
+    "a backup that fails": ("archive-backups", lambda it: it.change("backup", code=1, said={"error": ""})),
+    "a false alarm": ("health", lambda it: it.change("health", status=503)),
+    "health without a list": (
+        "health",
+        lambda it: it.add("well", Request, NAMES[1], 9, 9, path="/health", status=200, file=it.keep("")),
+    ),
     "a stop that hangs": ("stops", lambda it: it.change("stop", code=None)),
     "other bytes for a range": ("http", rewrite("range", "annex", "anne")),
     "a list in use that may be kept": ("http", lambda it: it.change("whole", path="/v1/document")),

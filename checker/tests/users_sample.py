@@ -65,6 +65,10 @@ class Users:
     def change(self, label: str, **fields: Any) -> None:  # noqa: ANN401
         self.events[label] = replace(self.events[label], **fields)
 
+    def add_to_network_file(self, text: str) -> None:
+        with (self._sample.folder / "network.toml").open("a") as network_file:
+            network_file.write(text)
+
     def keep(self, text: str) -> str:
         return self.recorder.keep(text.encode())
 
@@ -96,6 +100,7 @@ class Users:
             f"random {period - 1} {public(f'random{period}')}\nfounding-height 1\nmerge 6",
             f"votes {sha256('')} 0 1 2 3 4 5 6 7 8\nannex ANNEX\nparam key-proofs 1\nparam production-rules 1",
             *["param trial 2"] * (period > 3),
+            f"key 8 {9 * (period > 2)} 1 -",
             "required-version 0.5.0 2020-01-01T00:00:00Z\nposition-weights 5000 5000 5000 5000\n",
         ]
         lines, further = ("".join(it) for it in zip(*entries, strict=True))
@@ -123,6 +128,7 @@ class Users:
         self.add(
             "return", events.Run, relay_id(RETIRED), 5, 0, what="upload", code=1, said={"error": "retired"}
         )
+        self.add("revocation", events.Run, NAMES[8], 2, 0, what="revoke", code=0, said={"serial": 9})
         self.add("stop", events.Stop, "cache1", 2, 0, code=0)
 
     def _add_apps(self) -> None:
@@ -142,8 +148,7 @@ class Users:
             "waking", events.Waking, "phone", 7, 20, limit_ms=12_000, before=None, after=7, is_dormant=True
         )
         self.add("errand", events.Connection, "phone", 7, 20, server="127.0.0.1:9100", guards=[address(0)])
-        with (self._sample.folder / "network.toml").open("a") as network_file:
-            network_file.write('url = "http://127.0.0.1:9100"\n')
+        self.add_to_network_file('url = "http://127.0.0.1:9100"\n')
         terms = {"file": self.files[7], "digest": digest, "only_from": "mirror"}
         self.add("mirrored", events.Fetch, "client", 7, 30, code=0, **terms)
 
@@ -153,6 +158,12 @@ class Users:
     def _add_archive(self) -> None:
         for label, second in ("archived", 10), ("archived at the end", 20):
             self.add(label, events.Answer, "archive", LAST, second, status=200, file=self.files[3], asked=3)
+        terms = {
+            "what": "audit chain",
+            "said": {"check": "passed"},
+            "given": {"copied_ms": self._sample.cut(5)},
+        }
+        self.add("backup", events.Run, "backup", 5, 0, code=0, **terms)
         self.request("sweep", "archive", "/v1/period/3", "{}")
         state = {"flags": ["Running", "Valid"], "weight": 20}
         relay = {"id": relay_id(LATECOMER), "nickname": "r8", "addresses": [address(LATECOMER)], **state}
@@ -167,6 +178,7 @@ class Users:
         self.request(
             "checkpoint", NAMES[1], "/v1/log/checkpoint", f"l/n/a/1/0\n2\n{spell(tree_root(leaves))}=\n"
         )
+        self.request("health", NAMES[1], "/health", "serving")
         headers = {"etag": '"a"', "cache-control": "max-age=31536000"}
         self.request("whole", "cache1", "/v1/annex/3", "an annex", headers=headers)
         self.request(

@@ -16,6 +16,9 @@ from rig.web import ask
 from .events import ALL, Fault, Forgetting
 from .stage import Stage
 
+# Long enough for a program that has a fault of its own to restart after that.
+ROLLOUT_PERIODS = 7
+
 
 class Pace:
     """Wakes relays just before a fault. It holds them while uploads are late, since a new one hides a loss."""
@@ -122,9 +125,20 @@ class Nemesis:
         stage.await_lists(self._lot.randint(1, 3))
         stage.kill(*names)
         first, last = (stage.network.period_at(ms + 1000 * self._ahead_s) for ms in (began_ms, now_ms()))
-        succeed(
-            "network", "void", "--first", first - 1, "--last", last + 2, "--out", "new.toml", "network.toml"
-        )
-        os.replace("new.toml", "network.toml")
+        declare_void(first - 1, last + 2)
         stage.recorder.add(Fault(node=six[0], began_ms=began_ms, ended_ms=now_ms(), kind="voiding"))
         stage.start(*names)
+
+    def coming_voiding(self, _: list[str]) -> None:
+        """Coming periods are voided, and every program restarts with that at a time of its own."""
+        stage, began_ms = self._stage, now_ms()
+        first = stage.network.period_at(began_ms) + ROLLOUT_PERIODS
+        declare_void(first, last := first + self._lot.randint(0, 1))
+        stage.fail([(it, "kill", self._lot.uniform(0, 2) * self._period_s, 0) for it in stage.servers])
+        sleep_until(stage.network.valid_after_ms(last + 1))
+        stage.recorder.add(Fault(node=ALL, began_ms=began_ms, ended_ms=now_ms(), kind="coming-voiding"))
+
+
+def declare_void(first: int, last: int) -> None:
+    succeed("network", "void", "--first", first, "--last", last, "--out", "new.toml", "network.toml")
+    os.replace("new.toml", "network.toml")

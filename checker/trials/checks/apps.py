@@ -51,13 +51,17 @@ def path_flaw(listing: Listing, circuit: Circuit) -> str | None:
     if not all(it in listing.usable for it in circuit.hops):
         return "a hop isn't usable"
     first, _, last = hops = [listing.usable[it] for it in circuit.hops]
+    # A relay that has just become usable may be a guard without being stable.
+    is_unstable = circuit.is_stable and not listing.usable.get(circuit.first_guard or "", first).has("Stable")
     rules = {
         "the first hop is no guard": is_guard(first),
         "the last hop is no exit for it": last.allows(circuit.port) and not last.has("BadExit"),
         # On a test network they may share a range.
         "two hops are of one family": len({it.family for it in hops}) == 3,
         "a hop isn't stable": not circuit.is_stable or all(it.has("Stable") for it in hops),
-        "it passes over the first guard": any(circuit.excluded) or first.address == circuit.first_guard,
+        "it passes over the first guard": any(circuit.excluded)
+        or is_unstable
+        or first.address == circuit.first_guard,
     }
     return next((flaw for flaw, holds in rules.items() if not holds), None)
 

@@ -10,18 +10,19 @@ from urllib.parse import parse_qsl, urlsplit
 
 from judge.findings import Finding
 
-from ..events import Answer, Request
+from ..events import Answer, Request, Run
 from ..harms import LOSSES
 from ..listing import Entry, Listing
 from ..lists import Lists
 from ..record import Record
+from . import is_quiet
 
 ARCHIVE = "archive"
 FLAGS = ["BadExit", "Exit", "Fast", "Guard", "Running", "Stable", "Valid"]
 
 
 def check(record: Record, lists: Lists) -> list[Finding]:
-    return [check_keeping(record, lists), check_queries(record, lists)]
+    return [check_keeping(record, lists), check_queries(record, lists), check_backups(record)]
 
 
 def check_keeping(record: Record, lists: Lists) -> Finding:
@@ -45,6 +46,21 @@ def check_keeping(record: Record, lists: Lists) -> Finding:
         # Authorities are asked only for the votes that it lacks.
         if any(it.path == f"/v1/evidence/{listing.period}" and it.status == 200 for it in requests):
             finding.violate(f"it ended without the votes of period {listing.period}, which an authority has")
+    return finding
+
+
+def check_backups(record: Record) -> Finding:
+    """A copy of the running archive passes its audit, unless the archive's own disk has had a loss."""
+    finding = Finding("archive-backups", needs="passed")
+    for run in record.all(Run, "backup"):
+        finding.count(answer := run.said.get("check", "refused"))
+        has_lost = any(it.kind in LOSSES for it in record.faults(0, run.ended_ms, ARCHIVE))
+        if (
+            answer != "passed"
+            and not has_lost
+            and is_quiet(record, run.given["copied_ms"], run.ended_ms, ARCHIVE)
+        ):
+            finding.violate(f"a copy of the archive isn't whole: {run}")
     return finding
 
 

@@ -8,7 +8,7 @@ from judge.findings import Finding
 from judge.tenure import check_tenure, check_vacated
 from judge.uploads import IDLE_DOCUMENTS
 
-from ..events import ALL, Request
+from ..events import ALL, Fault, Request
 from ..listing import Listing
 from ..lists import Lists
 from ..record import Record
@@ -23,7 +23,7 @@ def check(record: Record, lists: Lists) -> list[Finding]:
 
 
 def check_signing(record: Record, lists: Lists) -> Finding:
-    """No list comes before its cut, or of a round in which no quorum was there."""
+    """No list comes before its cut, or of a void period, or of a round in which no quorum was there."""
     finding, network = Finding("signed-in-turn", needs="lists"), record.network
     periods = {it.period for it in lists.true}
     finding.count("lists", len(periods))
@@ -37,6 +37,12 @@ def check_signing(record: Record, lists: Lists) -> Finding:
                 finding.violate(f"period {period} has a list, though {sorted(absent)} were away")
         if lists.first_served_ms(period) < cut_ms - network.skew_ms:
             finding.violate(f"the list of period {period} was served before its cut")
+    for fault in (it for it in record.all(Fault) if it.kind == "coming-voiding"):
+        passed = range(network.period_at(fault.began_ms), network.period_at(fault.ended_ms) + 1)
+        for period in filter(record.is_void, passed):
+            finding.count("void periods")
+            if any(it.period == period for it in lists.good.values()):
+                finding.violate(f"period {period} was voided before it came, and has a list")
     return finding
 
 

@@ -13,6 +13,8 @@ from ..record import Record
 
 # Holders that return have this many periods before the cut of the list that must show a late upload.
 REPOSTING_PERIODS = 2
+# A receipt for a later period than this was given on wrong clocks.
+MOST_PERIODS_AHEAD = 10
 
 
 def check(record: Record, lists: Lists) -> list[Finding]:
@@ -81,7 +83,7 @@ def first_owed(record: Record, receipt: Command | Retirement) -> int:
     def first_cut_after(time_ms: int) -> int:
         return next(it for it in range(network.period_at(time_ms), 2**32) if network.cut_ms(it) >= time_ms)
 
-    if record.is_void(named):
+    if record.is_void(named) and named > network.period_at(receipt.ended_ms) + MOST_PERIODS_AHEAD:
         ends = (
             it.ended_ms for it in record.all(Fault) if it.kind == "voiding" and it.ended_ms > receipt.began_ms
         )

@@ -5,10 +5,11 @@ from collections import Counter
 
 from judge.findings import Finding
 
-from ..events import Setting
+from ..events import Run, Setting
 from ..listing import Listing
 from ..lists import Lists
 from ..record import Record
+from . import is_quiet
 
 # A setting takes effect within a second. The rest is for a busy machine.
 READING_MS = 2500
@@ -24,7 +25,31 @@ def check(record: Record, lists: Lists) -> list[Finding]:
     for name in sorted({it.name for it in record.all(Setting)}):
         check_setting(sanctions if name.startswith(SANCTIONS) else settings, record, lists, name)
     strict = [it for it in lists.listings.values() if it.words("param production-rules")]
-    return [settings, sanctions, check_ages(lists, strict), check_shares(lists, strict)]
+    return [
+        settings,
+        sanctions,
+        check_ages(lists, strict),
+        check_shares(lists, strict),
+        check_keys(record, lists),
+    ]
+
+
+def check_keys(record: Record, lists: Lists) -> Finding:
+    """A revocation is in the next list of a quiet time and in all later ones."""
+    finding, network = Finding("signing-keys", needs="revocations"), record.network
+    for run in record.all(Run):
+        if run.what not in ("rotate", "revoke") or run.code != 0:
+            continue
+        seat, floor = network.names.index(run.node), run.said["serial"] * (run.what == "revoke")
+        later = [it for it in lists.last_chain() if network.cut_ms(it.period) > run.ended_ms + READING_MS]
+        quiet = (
+            it for it in later if is_quiet(record, network.cut_ms(it.period), network.cut_ms(it.period + 1))
+        )
+        if first := next(quiet, None):
+            finding.count("revocations" if floor else "rotations")
+            if lacking := [it for it in later[later.index(first) :] if it.header.floors.get(seat, 0) < floor]:
+                finding.violate(f"period {lacking[0].period} lacks the revocation of {run}")
+    return finding
 
 
 def shown(listing: Listing, name: str) -> int | None:

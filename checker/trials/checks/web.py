@@ -1,19 +1,47 @@
-"""Judges the headers, ranges and conditions of servers' replies by docs/http.md."""
+"""Judges servers' `/health`, and the headers, ranges and conditions of their replies by docs/http.md."""
 
 import re
 from email.utils import parsedate_to_datetime
 
 from judge.findings import Finding
+from judge.network import STALE_PERIODS
 
 from ..events import Request
 from ..lists import Lists
 from ..record import Record
+from . import is_quiet
+from .clients import REACTION_MS
 
 TEXTS = re.compile(r"/v1/(document|annex)(/\d+)?")
 A_YEAR = "max-age=31536000"
+# For an authority that has lost its disk.
+RECOVERY_PERIODS = 3
 
 
 def check(record: Record, lists: Lists) -> list[Finding]:
+    return [check_replies(record), check_health(record, lists)]
+
+
+def check_health(record: Record, lists: Lists) -> Finding:
+    """It is 200 in a quiet time, and never while no list is current, or for a cache usable."""
+    finding = Finding("health", needs="status 200")
+    for request in (it for it in record.all(Request) if it.path == "/health"):
+        began_ms, ended_ms, node = request.began_ms, request.ended_ms, request.node
+        if record.faults(began_ms, ended_ms):
+            continue
+        finding.count(f"status {request.status}")
+        oldest = record.network.period_at(began_ms) - STALE_PERIODS * (node not in record.network.names)
+        has_list = any(
+            it >= oldest and lists.first_served_ms(it) < ended_ms + REACTION_MS for it in lists.served_ms
+        )
+        is_well = is_quiet(record, began_ms, ended_ms, node, periods_before=RECOVERY_PERIODS)
+        is_current = lists.due(began_ms) == record.network.period_at(ended_ms)
+        if not has_list if request.status == 200 else is_well and is_current:
+            finding.violate(f"{node} at {ended_ms} gave {request.status}: {record.text(request.file)[:200]!r}")
+    return finding
+
+
+def check_replies(record: Record) -> Finding:
     finding, requests = Finding("http", needs="whole replies"), record.all(Request)
     files: dict[str, str] = {}
     tags: dict[str, str] = {}
@@ -29,7 +57,7 @@ def check(record: Record, lists: Lists) -> list[Finding]:
             finding.count(f"status {request.status}")
             if (request.status, record.text(request.file)) != expected(request, record.text(file)):
                 finding.violate(f"a range or a condition wasn't heeded: {request}")
-    return [finding]
+    return finding
 
 
 def keeping_flaw(record: Record, request: Request) -> str | None:

@@ -49,7 +49,11 @@ def play(stage: Stage) -> None:
         *(partial(plague, stage, stage.named(*names), *terms) for names, terms in PLAGUES.items()),
         *clients.load(stage),
         voters.vote,
-        *(partial(it, stage) for it in (hosts.retire_keys, auditors.audit, auditors.offer_files)),
+        voters.renew_keys,
+        *(
+            partial(it, stage)
+            for it in (hosts.retire_keys, auditors.audit, auditors.offer_files, auditors.back_up)
+        ),
         *(partial(it, stage) for it in (requests.ask_servers, requests.ask_archive)),
     )
     nemesis, lot = Nemesis(stage, pace), stage.lot("disks")
@@ -58,6 +62,7 @@ def play(stage: Stage) -> None:
         lambda names: nemesis.losses(names, lot.sample(DISKS, len(DISKS))),
         nemesis.outage,
         partial(void, stage, nemesis),
+        nemesis.coming_voiding,
         *[lambda _: stage.await_lists(4)] * 2,
     )
     stage.finish()

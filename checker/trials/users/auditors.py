@@ -4,6 +4,7 @@ import itertools
 import random
 import shutil
 import time
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -48,6 +49,20 @@ def audit(stage: Stage) -> None:
         if source == "--save" and run.code == 0:
             stage.note("auditor", f"audit {what}", [*words, "--saved", place], repeats=run.said)
         shutil.rmtree(home)
+
+
+def back_up(stage: Stage) -> None:
+    """Copies the running archive, and audits the copy."""
+    while not stage.is_over():
+        time.sleep(2 * stage.network.period_ms / 1000)
+        began_ms = now_ms()
+        # A draft may be renamed, or the whole disk lost, in the middle of the copy.
+        with suppress(OSError):
+            shutil.copytree(
+                stage.servers["archive"].data_dir, "backup", ignore=shutil.ignore_patterns("index.redb")
+            )
+            stage.note("backup", "audit chain", ["audit", "chain", "--saved", "backup"], copied_ms=began_ms)
+        shutil.rmtree("backup", ignore_errors=True)
 
 
 def offer_files(stage: Stage) -> None:

@@ -4,11 +4,12 @@ import json
 import time
 from pathlib import Path
 
-from rig.operators import FOUNDERS
+from rig.operators import FOUNDERS, identity, keys
 from rig.waiting import now_ms
 
 from ..events import Setting
 from ..stage import Stage
+from .auditors import any_list
 from .clients import MIRROR
 from .hosts import write_whole
 
@@ -40,6 +41,18 @@ class Voters:
                 for name in FOUNDERS:
                     self._write(name, {PROOFS: value})
             time.sleep(lot.uniform(0.5, 3) * self._stage.network.period_ms / 1000)
+
+    def renew_keys(self) -> None:
+        """Without a restart. A thief counts as a liar for three more lists, so they take their time."""
+        stage, lot = self._stage, self._stage.lot("signing keys")
+        while not stage.is_over():
+            time.sleep(lot.uniform(4, 8) * stage.network.period_ms / 1000)
+            if document := any_list(stage, lot, 0):
+                Path("current.txt").write_text(document.text)
+                name, verb = lot.choice(FOUNDERS), lot.choice(["rotate", "revoke"])
+                stage.note(
+                    name, verb, ["keys", verb, *identity(name), *keys(name), "--document", "current.txt"]
+                )
 
     def _write(self, name: str, changes: dict[str, int]) -> None:
         began_ms = now_ms()
