@@ -1,6 +1,8 @@
 """A trial's servers, the faults that it gives them, and the threads that load and watch them."""
 
+import itertools
 import json
+import os
 import random
 import shutil
 import signal
@@ -18,7 +20,7 @@ from typing import Any
 
 from judge.network import Network, read_network
 from rig import nodes
-from rig.processes import STOP_LIMIT_S, Processes
+from rig.processes import STOP_LIMIT_S, Processes, clock_ahead
 from rig.product import program
 from rig.waiting import now_ms, poll
 from rig.web import ask, ask_tag
@@ -32,6 +34,7 @@ WATCH_EVERY_S = 0.3
 STALL_PERIODS = 8
 # A download may take ten minutes, and then ends by itself.
 COMMAND_LIMIT_S = 660
+WRONG_CLOCKS_S = [-86400, -20, 20, 3600, 400 * 86400]
 
 
 @dataclass
@@ -56,6 +59,7 @@ class Stage:
         self._end = float("inf")
         self._newest = 0
         self._failing = defaultdict[str, threading.Lock](threading.Lock)
+        self._deaths = defaultdict[str, Iterator[int]](itertools.count)
 
     def lot(self, purpose: str) -> random.Random:
         return random.Random(f"{self._seed} {purpose}")
@@ -96,7 +100,7 @@ class Stage:
 
     @contextmanager
     def failing(self, names: Sequence[str], kind: str) -> Iterator[None]:
-        """These have a `pause` or a `cut` meanwhile, or are dead and have any harm done to their disks."""
+        """These have a `pause`, a `cut` or a `wrong-clock` meanwhile. Or they are dead, and may lose data."""
         with ExitStack() as undoing:
             for name in sorted(names):
                 undoing.enter_context(self._failing[name])
@@ -225,7 +229,11 @@ class Stage:
         if kind == "cut":
             return harms.cut_off(server.group, server.url)
         self._stop(name) if kind == "restart" else self.kill(name)
-        harms.spoil(server.data_dir, kind, self.lot(f"{name} {self.processes.process(name).pid}"))
+        lot = self.lot(f"{name} {next(self._deaths[name])}")
+        if kind == "wrong-clock":
+            self.start(name, env=os.environ | clock_ahead(lot.choice(WRONG_CLOCKS_S)))
+            return lambda: self._harm(name, "kill")()
+        harms.spoil(server.data_dir, kind, lot)
         return lambda: self.start(name)
 
     def _stop(self, name: str) -> None:

@@ -7,6 +7,7 @@ from judge.findings import Finding
 from ..events import Answer, Crash, Fault, Holding, Stall, Stop, Traffic
 from ..lists import Lists
 from ..record import Record
+from . import has_wrong_clock
 
 # A cache may lose 10 s to a false referral and stop asking for feeds after 30 s, and it then needs a snapshot.
 OPENING_MS = 60_000
@@ -54,7 +55,7 @@ def check_caches(record: Record, lists: Lists) -> Finding:
     finding = Finding("caught-up", needs="answers")
     for node, answers in answers_of_caches(record).items():
         given, own = 0, starts(record, node)
-        for answer in answers:
+        for answer in (it for it in answers if not has_wrong_clock(record, it)):
             finding.count("answers")
             period = lists.period(answer.file)
             least = max([given, *(lists.due(it.ended_ms) for it in own if it.ended_ms <= answer.began_ms)])

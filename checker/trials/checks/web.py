@@ -9,7 +9,7 @@ from judge.network import STALE_PERIODS
 from ..events import Request
 from ..lists import Lists
 from ..record import Record
-from . import is_quiet
+from . import has_wrong_clock, is_quiet
 from .clients import REACTION_MS
 
 TEXTS = re.compile(r"/v1/(document|annex)(/\d+)?")
@@ -27,7 +27,7 @@ def check_health(record: Record, lists: Lists) -> Finding:
     finding = Finding("health", needs="status 200")
     for request in (it for it in record.all(Request) if it.path == "/health"):
         began_ms, ended_ms, node = request.began_ms, request.ended_ms, request.node
-        if record.faults(began_ms, ended_ms):
+        if record.faults(began_ms, ended_ms) or has_wrong_clock(record, request):
             continue
         finding.count(f"status {request.status}")
         oldest = record.network.period_at(began_ms) - STALE_PERIODS * (node not in record.network.names)

@@ -25,12 +25,13 @@ FIRST_GROUP = 5000
 ARCHIVE = "127.0.0.1:8040"
 DOWNTIMES = ["kill", "restart", "pause", "cut"]
 DISKS = ["empty-disk", "old-disk", "damage"]
+ANY = [*DOWNTIMES, *DISKS, "wrong-clock"]
 # By the beginnings of names: the faults that they get, and the mean number of periods between two.
 PLAGUES = {
-    ("cache", "fallback"): ([*DOWNTIMES, *DISKS], 3),
-    ("archive",): ([*DOWNTIMES, *DISKS], 5),
-    ("mirror",): ([*DOWNTIMES, *DISKS], 8),
-    ("host",): (DOWNTIMES, 6),
+    ("cache", "fallback"): (ANY, 2),
+    ("archive",): (ANY, 5),
+    ("mirror",): (ANY, 6),
+    ("host",): (ANY, 4),
     ("follower",): ([*DOWNTIMES, *DISKS], 6),
     ("app", "phone"): (["kill", "kill", "pause", "cut", "damage"], 3),
 }
@@ -131,4 +132,4 @@ def void(stage: Stage, nemesis: Nemesis, names: list[str]) -> None:
     others = [it for it in stage.servers if it not in names]
     # A program that has only just begun has no handler for SIGTERM yet.
     stage.fail([(it, "kill", 0, 0) for it in others])
-    stage.recorder.add(Fault(node=ALL, began_ms=began_ms, ended_ms=now_ms(), kind="wrong-clocks"))
+    stage.recorder.add(Fault(node=ALL, began_ms=began_ms, ended_ms=now_ms(), kind="roll-out"))

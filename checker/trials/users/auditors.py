@@ -35,7 +35,7 @@ def audit(stage: Stage) -> None:
         # The relay's agent may replace these at any time.
         relay = folder_at(f":{FIRST_PORT + lot.randrange(HOSTS * FOUNDERS_ON_A_HOST)}")
         for name in ("descriptor", "receipt"):
-            if (relay / name).exists():
+            with suppress(FileNotFoundError):
                 shutil.copy(relay / name, home)
         subjects: dict[str, list[object]] = {
             "merge": ["--period", document.period],
