@@ -102,7 +102,9 @@ def check_random(lists: Lists) -> Finding:
 
 
 def is_drawn(listing: Listing) -> bool:
-    return bool(re.search(rf"(?m)^random {listing.period - 1} ", listing.body))
+    """By docs/formats/random.md."""
+    names_a_new_voiding = re.search(rf"(?m)^voided \d+ \d+ {listing.height}$", listing.body)
+    return listing.words("random")[:1] == [str(listing.period - 1)] and not names_a_new_voiding
 
 
 def check_drops(lists: Lists) -> Finding:
