@@ -39,13 +39,20 @@ def play(part: str, options: argparse.Namespace) -> None:
             subprocess.run(list(map(str, command)), stdout=log, stderr=log, check=False)
 
 
-def judge(part: str, folder: Path) -> list[Outcome]:
-    if part != "scenarios":
-        return [Outcome("trial", part, judge_trial(folder))]
-    histories = sorted(folder.glob("*/history"))
-    if len(histories) < len(SCENARIOS) + DRAWN:
-        raise HistoryError("a scenario left no history")
-    return [Outcome("history", it.parent.name, judge_history(it)) for it in histories]
+def judge(part: str, options: argparse.Namespace) -> list[Outcome | None]:
+    """A run that left no whole record is reported, and has no outcome."""
+    folder, outcomes = options.out / part, list[Outcome | None]()
+    drawn = [f"drawn-{options.seed + it}" for it in range(DRAWN)]
+    for run in [*(Path(it).stem for it in SCENARIOS), *drawn] if part == "scenarios" else [part]:
+        try:
+            if part == "scenarios":
+                outcomes.append(Outcome("history", run, judge_history(folder / run / "history")))
+            else:
+                outcomes.append(Outcome("trial", run, judge_trial(folder)))
+        except (FileNotFoundError, HistoryError) as error:
+            print(f"`{run}` wasn't played to its end, see {folder}.txt: {error}")
+            outcomes.append(None)
+    return outcomes
 
 
 def main() -> int:
@@ -67,15 +74,10 @@ def main() -> int:
         print(*re.findall(r"(?m)^\S+ \(\d+ s, .*", (options.out / "scenarios.txt").read_text()), sep="\n")
     with ThreadPoolExecutor(options.jobs) as pool:
         list(pool.map(lambda part: play(part, options), options.only))
-    outcomes, is_whole = [], True
-    for part in options.only:
-        try:
-            outcomes += judge(part, options.out / part)
-        except (FileNotFoundError, HistoryError) as error:
-            print(f"`{part}` wasn't played to its end, see {options.out / part}.txt: {error}")
-            is_whole = False
+    runs = [it for part in options.only for it in judge(part, options)]
+    outcomes = [it for it in runs if it]
     print(as_text(read_promises(PAGE.read_text()), outcomes))
-    return 1 if any(it.report.failed for it in outcomes) else 0 if is_whole else 2
+    return 1 if any(it.report.failed for it in outcomes) else 0 if all(runs) else 2
 
 
 def absolute(path: str) -> Path:
