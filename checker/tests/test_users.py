@@ -155,6 +155,16 @@ def test_six_may_sign_while_three_are_away(tmp_path: Path) -> None:
     assert failures(users) == set()
 
 
+@pytest.mark.parametrize(("second", "expected"), [(0, set()), (5, {"in-its-time"})])
+def test_a_client_may_go_by_a_false_time_only_while_that_lasts(
+    tmp_path: Path, second: int, expected: set[str]
+) -> None:
+    users = Users(Sample(tmp_path))
+    users.add("false time", Fault, ALL, 1, 0, kind="false-time")
+    users.add("early", View, "phone", 1, second, file=users.files[2], is_dormant=True)
+    assert failures(users) == expected
+
+
 @pytest.mark.parametrize("name", FALSE_LISTS)
 def test_a_false_list_fails_its_own_checks(tmp_path: Path, name: str) -> None:
     checks, doctor = FALSE_LISTS[name]

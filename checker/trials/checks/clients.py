@@ -30,6 +30,9 @@ def check_bytes(record: Record, lists: Lists) -> Finding:
     finding, held = Finding("exact-bytes", needs="fetches"), Counter[str]()
     for fetch in record.all(Fetch):
         period, who = lists.period(fetch.file), f"{fetch.node} at {fetch.ended_ms}"
+        if is_misled(record, fetch.began_ms, fetch.ended_ms):
+            held[fetch.node] = 0
+            continue
         if period < held[fetch.node] and (period or fetch.ended_ms < record.network.limit_ms(held[fetch.node])):
             finding.violate(f"{who} went back from period {held[fetch.node]} to {period}")
         held[fetch.node] = max(period, held[fetch.node])
@@ -44,6 +47,11 @@ def check_bytes(record: Record, lists: Lists) -> Finding:
         elif not lists.is_usable(period, fetch.began_ms, fetch.ended_ms):
             finding.violate(f"{who} used period {period} outside its time")
     return finding
+
+
+def is_misled(record: Record, began_ms: int, ended_ms: int) -> bool:
+    """While six authorities tell a false time, a client may go by that, and give up its lists."""
+    return any(it.kind == "false-time" for it in record.faults(began_ms, ended_ms))
 
 
 def check_delivery(record: Record, lists: Lists) -> Finding:
@@ -94,9 +102,12 @@ def check_views(record: Record, lists: Lists) -> Finding:
     for node in record.nodes(View):
         held, since_ms = 0, 0
         for view in record.all(View, node):
-            if any(it.kind in LOSSES for it in record.faults(since_ms - REACTION_MS, view.ended_ms, node)):
+            faults = record.faults(since_ms - REACTION_MS, view.ended_ms, node)
+            if any(it.kind in (*LOSSES, "false-time") for it in faults):
                 held = 0
             period, who, since_ms = lists.period(view.file), f"{node} at {view.ended_ms}", view.began_ms
+            if is_misled(record, view.began_ms, view.ended_ms):
+                continue
             # Only a program that runs can remove a file.
             began_ms = view.began_ms - REACTION_MS * view.is_out_file
             is_absent = view.is_out_file and record.faults(began_ms, view.ended_ms, node)

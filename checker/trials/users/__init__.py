@@ -126,10 +126,10 @@ def plague(stage: Stage, names: list[str], kinds: list[str], gap_periods: int) -
 
 
 def void(stage: Stage, nemesis: Nemesis, names: list[str]) -> None:
-    """The runbook has every other program restart with the new network file."""
+    """The false time lasts until every other program has restarted with the new network file too."""
     began_ms = now_ms()
     nemesis.voiding(names)
     others = [it for it in stage.servers if it not in names]
     # A program that has only just begun has no handler for SIGTERM yet.
     stage.fail([(it, "kill", 0, 0) for it in others])
-    stage.recorder.add(Fault(node=ALL, began_ms=began_ms, ended_ms=now_ms(), kind="roll-out"))
+    stage.recorder.add(Fault(node=ALL, began_ms=began_ms, ended_ms=now_ms(), kind="false-time"))
