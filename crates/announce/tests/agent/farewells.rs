@@ -8,14 +8,47 @@ use lanternway_format::revision;
 use super::world::*;
 use super::*;
 
+/// What one voiding adds to revisions.
+const LEAD_S: i64 = 366 * 86_400;
+
+/// A revocation has put its key's revisions this many seconds ahead.
+const REVOKED_S: i64 = 9_000_000;
+
+/// Authorities that answer uploads by this script, after so many voidings that the agent's file lacks.
+fn world_with(script: fn(u16, i64) -> Answer, voidings: usize) -> World {
+    World {
+        script,
+        lead_s: revision::lead_of(voidings).as_secs() as u32,
+        ..World::new()
+    }
+}
+
+/// The script of authorities that take the agent's first upload, and then a farewell of so many seconds.
+fn known_later<const SECONDS: i64>(seat: u16, seconds: i64) -> Answer {
+    match seconds {
+        0 => GOOD,
+        _ => known::<SECONDS>(seat, seconds),
+    }
+}
+
+/// A list that shows the farewell of these seconds, in an entry or else in a `left` line.
+fn showing(world: &World, period: u64, farewell_s: i64, is_dropped: bool) -> Document {
+    let (mut entry, period) = (testing::entry(0), Period(period));
+    let revision = world.revision(farewell_s);
+    (entry.profile.standing, entry.profile.revision) = (Standing::Leaving, revision);
+    let entries = vec![(entry.id(), revision)];
+    let listed = Vec::from_iter((!is_dropped).then_some(entry));
+    let mut body = world.net.body(period, None, listed);
+    if is_dropped {
+        body.add_left(Period(1), &[Left { period, entries }]);
+    }
+    world.net.sign(body)
+}
+
 /// A farewell was signed two seconds after the agent's start, and has a receipt that no list shows yet.
 #[tokio::test(start_paused = true)]
 async fn no_change_or_renewal_of_a_running_agent_outranks_a_later_farewell() {
-    let mut world = World::new();
-    world.script = |_, seconds| match seconds {
-        1..=2 => Answer::Conflict(2),
-        _ => GOOD,
-    };
+    let world = world_with(known_later::<2>, 0);
     let description = Description::from(testing::descriptor(0, system_time()));
     let agent = world.agent_for(description.clone());
     let key = agent.key();
@@ -34,20 +67,12 @@ async fn no_change_or_renewal_of_a_running_agent_outranks_a_later_farewell() {
 
 /// Whether an agent stands down for a listed farewell of these seconds, if it first reaches the authorities two minutes
 /// after its start. They have so many voidings that its file lacks.
-async fn yields_to<const FAREWELL_S: u32>(voidings: usize) -> bool {
-    yields_in::<FAREWELL_S>(World::new(), voidings).await
+async fn yields_to<const FAREWELL_S: i64>(voidings: usize) -> bool {
+    yields_in(world_with(known::<FAREWELL_S>, voidings), FAREWELL_S).await
 }
 
-async fn yields_in<const FAREWELL_S: u32>(mut world: World, voidings: usize) -> bool {
-    world.lead_s = revision::lead_of(voidings).as_secs() as u32;
-    world.script = |_, seconds| match seconds <= FAREWELL_S.into() {
-        true => Answer::Conflict(FAREWELL_S),
-        false => GOOD,
-    };
-    let mut left = testing::entry(0);
-    (left.profile.standing, left.profile.revision) =
-        (Standing::Leaving, world.revision(FAREWELL_S.into()));
-    let list = world.net.sign(world.net.body(Period(7), None, vec![left]));
+async fn yields_in(world: World, farewell_s: i64) -> bool {
+    let list = showing(&world, 7, farewell_s, false);
     let agent = world.agent(0);
     tokio::time::sleep(2 * mock::PERIOD).await;
     let report = |event: Event<'_>| match event {
@@ -64,19 +89,19 @@ async fn an_agent_that_was_cut_off_from_its_start_yields_to_a_farewell_since() {
     for voidings in [0, 1] {
         assert!(yields_to::<30>(voidings).await && !yields_to::<0>(voidings).await);
     }
-    assert!(yields_to::<9_000_000>(0).await);
+    assert!(yields_to::<REVOKED_S>(0).await);
     // Its file is out of date, and the farewell is from its very start.
-    assert!(!yields_to::<{ 366 * 86_400 }>(1).await);
+    assert!(!yields_to::<LEAD_S>(1).await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_question_that_is_answered_late_does_not_date_the_start_later() {
-    let through_one = || World {
+    let through_one = |script| World {
         reached: &[0],
-        ..World::new()
+        ..world_with(script, 0)
     };
-    assert!(yields_in::<5>(through_one(), 0).await);
-    assert!(!yields_in::<0>(through_one(), 0).await);
+    assert!(yields_in(through_one(known::<5>), 5).await);
+    assert!(!yields_in(through_one(known::<0>), 0).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -89,23 +114,6 @@ async fn an_agent_that_continues_a_command_signs_just_above_its_receipt() {
     }
 }
 
-/// A revocation has put its key's revisions this many seconds ahead.
-const REVOKED_S: i64 = 9_000_000;
-
-/// A list that shows the farewell of these seconds, in an entry or else in a `left` line.
-fn showing(world: &World, period: u64, farewell_s: i64, is_dropped: bool) -> Document {
-    let (mut entry, period) = (testing::entry(0), Period(period));
-    let revision = world.revision(farewell_s);
-    (entry.profile.standing, entry.profile.revision) = (Standing::Leaving, revision);
-    let entries = vec![(entry.id(), revision)];
-    let listed = Vec::from_iter((!is_dropped).then_some(entry));
-    let mut body = world.net.body(period, None, listed);
-    if is_dropped {
-        body.add_left(Period(1), &[Left { period, entries }]);
-    }
-    world.net.sign(body)
-}
-
 /// It starts in period 5, and first reaches the authorities in period 9, whose list shows a farewell. They serve this
 /// earlier list, once it has stood down for so many. Returns for how many it did, unless that doesn't end.
 async fn returns_after(
@@ -113,11 +121,7 @@ async fn returns_after(
     is_dropped: bool,
     withheld_for: usize,
 ) -> Option<usize> {
-    let mut world = World::new();
-    world.script = |_, seconds| match seconds <= REVOKED_S {
-        true => Answer::Conflict(REVOKED_S as u32),
-        false => GOOD,
-    };
+    let world = world_with(known::<REVOKED_S>, 0);
     let (agent, doubts) = (world.agent(0), Cell::new(0));
     tokio::time::sleep(4 * mock::PERIOD).await;
     let earlier = showing(&world, period, farewell_s, is_dropped);
@@ -198,11 +202,7 @@ async fn an_agent_that_continues_one_in_doubt_stays_out_until_that_list_clears_i
 /// The authorities' time goes on for ten periods, and no clock of the agent's machine does.
 #[tokio::test(start_paused = true)]
 async fn a_pause_that_its_machine_does_not_count_leaves_a_dated_start_where_it_was() {
-    let mut world = World::new();
-    world.script = |_, seconds| match seconds {
-        ..=30 => Answer::Conflict(30),
-        _ => GOOD,
-    };
+    let world = world_with(known::<30>, 0);
     let failures = Cell::new(0);
     let report = |event: Event<'_>| {
         failures.update(|it| it + 1);
@@ -244,24 +244,16 @@ async fn an_agent_whose_machine_slept_before_its_first_answer_still_ranks_at_its
 /// Its file lacks the voiding, which may have come before its start or after.
 #[tokio::test(start_paused = true)]
 async fn after_a_slow_start_it_has_its_starts_rank_under_the_lead_once_a_receipt_allows_that() {
-    let mut world = World::new();
-    world.lead_s = revision::lead_of(1).as_secs() as u32;
+    let world = world_with(|_, _| GOOD, 1);
     let agent = world.agent(0);
     tokio::time::sleep(2 * mock::PERIOD).await;
-    let led = i64::from(world.lead_s);
-    assert_eq!(world.first_try(agent).await, Ok(led));
-    assert_eq!(world.signed(), [0, led]);
+    assert_eq!(world.first_try(agent).await, Ok(LEAD_S));
+    assert_eq!(world.signed(), [0, LEAD_S]);
 }
 
 /// The network has had a voiding, and no list shows yet a farewell from before the agent's start.
 async fn returns_at_once(link_is_late_by: std::time::Duration) -> bool {
-    const LEAD_S: i64 = 366 * 86_400;
-    let mut world = World::new();
-    world.lead_s = LEAD_S as u32;
-    world.script = |_, seconds| match seconds {
-        ..=LEAD_S => Answer::Conflict(LEAD_S as u32),
-        _ => GOOD,
-    };
+    let world = world_with(known::<LEAD_S>, 1);
     tokio::time::sleep(60 * SECOND).await;
     let agent = world.agent(0);
     tokio::time::sleep(link_is_late_by).await;
@@ -282,11 +274,7 @@ async fn a_slow_start_after_a_voiding_passes_an_earlier_farewell_at_once() {
 /// So it is with every true list, for six periods after a receipt that names a void one.
 #[tokio::test(start_paused = true)]
 async fn it_passes_no_farewell_in_a_list_that_its_first_receipt_does_not_cover() {
-    let mut world = World::new();
-    world.script = |_, seconds| match seconds {
-        1..=30 => Answer::Conflict(30),
-        _ => GOOD,
-    };
+    let world = world_with(known_later::<30>, 0);
     let description = Description::from(testing::descriptor(0, system_time()));
     let (agent, has_left) = (world.agent_for(description.clone()), Cell::new(false));
     let list = showing(&world, 3, 30, false);
@@ -312,21 +300,20 @@ async fn an_agent_that_was_cut_off_yields_to_a_farewell_of_a_void_time() {
 /// Its file may be newer than the lead at its start, under which a later farewell was signed.
 #[tokio::test(start_paused = true)]
 async fn after_a_slow_start_it_takes_no_lead_from_its_file() {
-    let mut world = World::new();
+    let mut world = world_with(known::<30>, 1);
     let mut file = world.net.network.file().clone();
     let (first, last) = (Period(900), Period(900));
     file.void = vec![lanternway_format::VoidPeriods { first, last }];
     world.net.network = Arc::new(lanternway_format::Network::new(file).unwrap());
-    assert!(yields_in::<30>(world, 1).await);
+    assert!(yields_in(world, 30).await);
 }
 
 /// A voiding comes between its tries, and its origin then repeats a receipt from before a later farewell.
 #[tokio::test(start_paused = true)]
 async fn a_receipt_allows_only_the_lead_that_had_been_told_when_it_signed() {
-    let mut before = World::new();
-    before.script = |_, _| BUSY;
+    let before = world_with(|_, _| BUSY, 0);
     let mut after = before.clone();
-    (after.script, after.lead_s) = (|_, _| GOOD, revision::lead_of(1).as_secs() as u32);
+    (after.script, after.lead_s) = (|_, _| GOOD, LEAD_S as u32);
     let (earlier, later) = (before.clone(), after.clone());
     let description = testing::descriptor(0, system_time()).into();
     let agent = mock::bare_agent(&before.net, description, move |seat, path, body| {

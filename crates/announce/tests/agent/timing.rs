@@ -180,12 +180,6 @@ async fn two_conflicts_make_it_sign_a_later_second_and_nothing_ahead() {
 
 #[tokio::test(start_paused = true)]
 async fn conflicts_are_believed_for_a_margin_and_beyond_that_with_a_list() {
-    fn known<const SECONDS: u32>(_: u16, seconds: i64) -> Answer {
-        match seconds <= SECONDS.into() {
-            true => Answer::Conflict(SECONDS),
-            false => GOOD,
-        }
-    }
     let mut world = World::new();
     world.script = known::<3>;
     assert_eq!(world.outcome().await, Ok(4));

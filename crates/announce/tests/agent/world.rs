@@ -9,6 +9,14 @@ pub const SECOND: Duration = Duration::from_secs(1);
 pub const DAY: Duration = Duration::from_secs(86_400);
 pub const BUSY: Answer = Answer::Status(503, "no quorum");
 
+/// The script of authorities that know a revision of so many seconds.
+pub fn known<const SECONDS: i64>(_: u16, seconds: i64) -> Answer {
+    match seconds <= SECONDS {
+        true => Answer::Conflict(SECONDS as u32),
+        false => GOOD,
+    }
+}
+
 /// Authorities whose clocks run in virtual time.
 #[derive(Clone)]
 pub struct World {
