@@ -18,4 +18,4 @@ Another model broke the first build in two ways. An origin repeats a receipt, wh
 
 **Tests.** `after_a_slow_start_it_has_its_starts_rank_under_the_lead_once_a_receipt_allows_that`, `a_receipt_allows_only_the_lead_that_had_been_told_when_it_signed` and `after_a_slow_start_it_takes_no_lead_from_its_file`.
 
-**Cost.** One more upload after each slow start, in a network that has had a voiding. It must first see in a list any later upload that another folder has made, which a model found to keep a returning relay out for one more list. That stays, since the old fault undid a farewell. `a_slow_start_after_a_voiding_passes_an_earlier_farewell_at_once` is expected to fail.
+**Cost.** One more upload after each slow start, in a network that has had a voiding. It must first see in a list any later upload that another folder has made, which a model found to keep a returning relay out for one more list. [That is now mostly mended](a-slow-start-missed-a-list-after-a-voiding.md).

@@ -59,6 +59,12 @@ pub(crate) fn revision(document: &Document, identity: &PublicKey) -> Option<u32>
     listed.or_else(|| Departures::of(body).revision(id))
 }
 
+/// Such a list is made once operators have acted, and so may show what came long after its cut.
+pub(crate) fn is_first_after_voiding(document: &Document) -> bool {
+    let body = document.body();
+    body.voidings.0.values().any(|it| *it == body.height)
+}
+
 pub(crate) fn is_retired(document: &Document, identity: &PublicKey) -> bool {
     document.body().retired.contains_key(&identity.id())
 }

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use lanternway_format::admission::{Bar, Departures, MAX_DATE_ERROR};
 use lanternway_format::{
-    AuthoritiesTime, Descriptor, Document, RelayCertificateError, SignedDescriptor, Standing,
-    Timestamp, revision,
+    AuthoritiesTime, Descriptor, Document, Period, RelayCertificateError, Schedule,
+    SignedDescriptor, Standing, Timestamp, revision,
 };
 use lanternway_net::{SentFrom, system_time};
 use tokio::time::sleep;
@@ -39,8 +39,10 @@ pub(super) struct Order {
     pub start: Option<AuthoritiesTime>,
     /// Whether it reached them at its start, and how many voidings it knows to have come by then.
     pub outset: Option<(bool, u32)>,
-    /// The lead that may have been added since then.
-    later_lead_s: u32,
+    /// The period of the last list that could tell, and how many voidings had come by its cut.
+    voided_by: Option<(Period, u32)>,
+    /// The lead that may have been added since its start.
+    pub later_lead_s: u32,
     /// What that was when it last signed.
     signed_lead_s: u32,
     /// Above each revision that its key is known to have signed.
@@ -55,6 +57,32 @@ pub(super) struct Order {
     leap: Option<u32>,
     /// Whether the last try, which came after a receipt, met a higher revision.
     has_later_rival: bool,
+}
+
+impl Order {
+    /// Notes how many voidings this list shows to have come before its cut.
+    pub fn note_voidings(&mut self, list: &Document) {
+        if !listing::is_first_after_voiding(list) {
+            self.voided_by = Some((list.period(), list.body().past_voidings().len() as u32));
+        }
+    }
+
+    /// Ranks the start with the lead of the voidings that are known to have come before it, of the `told` ones.
+    fn add_earlier_voidings(&mut self, schedule: &Schedule, told: u32) {
+        let (Some(start), Some((_, known)), Some((period, listed))) =
+            (&mut self.start, &mut self.outset, self.voided_by)
+        else {
+            return;
+        };
+        if period <= schedule.round_at(start.time) {
+            let more = listed.min(told).saturating_sub(*known);
+            let lead_s = whole_seconds(revision::lead_of(more as usize));
+            *known += more;
+            start.revision = start.revision.saturating_add(lead_s);
+            self.later_lead_s -= lead_s;
+            self.signed_lead_s = self.signed_lead_s.saturating_sub(lead_s);
+        }
+    }
 }
 
 impl Agent {
@@ -203,6 +231,9 @@ impl Agent {
         // Nor must it if no clock of this machine has counted a pause since the last answer.
         let earlier = self.order.start.filter(|it| it.time < start.time);
         self.order.start = earlier.or(Some(start));
+        if self.memory().acknowledged.is_none() {
+            (self.order).add_earlier_voidings(self.trust.network().schedule(), told);
+        }
         self.clock.set(heard.time);
         self.unreached = heard.unreached;
         Ok(heard.time)

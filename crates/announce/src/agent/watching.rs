@@ -49,6 +49,7 @@ impl Agent {
         if is_new && !self.trust.doubts(document, system_time()) {
             self.trust = Trust::new(self.trust.network().clone());
             self.trust.learn(document);
+            self.order.note_voidings(document);
         }
         let omitted = std::mem::replace(&mut self.omits_extras, !document.body().takes_extras());
         if self.omits_extras && !omitted && self.has_wrong_extras() {

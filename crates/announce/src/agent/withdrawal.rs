@@ -1,6 +1,7 @@
 //! When the agent stops uploading, so as not to undo a later command of its operator.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use lanternway_format::admission::Departures;
 use lanternway_format::{Document, Height, Period, STALE_PERIODS, Standing, revision};
@@ -71,17 +72,18 @@ impl Agent {
         if revision < self.wanted.profile.revision {
             return None;
         }
-        if !self.is_ahead(revision) {
+        if !self.is_ahead(revision, document) {
             // It may have been signed under any lead so far.
             let age_s = now.revision.saturating_sub(revision) % whole_seconds(revision::lead_of(1));
             let is_later = age_s + self.margin_s() < whole_seconds(now.time.since(start.time));
             return is_later.then_some(Event::Withdrawn);
         }
         // One that is ahead tells no time, so only its document does.
-        (document.period() > self.last_earlier()?).then_some(Event::MaybeWithdrawn)
+        (!self.shows_only_earlier(document)).then_some(Event::MaybeWithdrawn)
     }
 
-    fn is_ahead(&self, revision: u32) -> bool {
+    /// Whether it may have been signed ahead of the time.
+    fn is_ahead(&self, revision: u32, document: &Document) -> bool {
         self.clock.now().is_some_and(|now| {
             let latest = now.revision.saturating_add(self.margin_s());
             let lead_s = now.revision.saturating_sub(revision::at(now.time));
@@ -89,15 +91,36 @@ impl Agent {
             // One of a void time is ahead by the lead that it was signed under, and looks nearly a step old by today's.
             (latest.checked_sub(revision))
                 .is_none_or(|age_s| age_s < lead_s && age_s % step_s > step_s / 2)
+                || self.is_of_void_time(revision, document)
         })
     }
 
-    /// The last period whose list shows only farewells from before the start.
+    /// Whether a lead that may have been told since its start puts this revision in periods that the list calls void.
+    fn is_of_void_time(&self, revision: u32, document: &Document) -> bool {
+        let Some(start) = self.order.start else {
+            return false;
+        };
+        let (schedule, void) = (self.trust.network().schedule(), &document.body().voidings.0);
+        let step_s = whole_seconds(revision::lead_of(1)) as usize;
+        ((0..self.order.later_lead_s).step_by(step_s))
+            .filter_map(|lead_s| revision.checked_sub(start.revision.saturating_add(lead_s)))
+            .map(|since_s| start.time + Duration::from_secs(since_s.into()))
+            .filter(|signed| *signed > self.now())
+            .any(|signed| (void.keys()).any(|it| it.may_have_dated(schedule.round_at(signed))))
+    }
+
+    /// Whether this list shows only farewells from before the start.
+    fn shows_only_earlier(&self, list: &Document) -> bool {
+        let may_be_late = self.order.later_lead_s > 0 && listing::is_first_after_voiding(list);
+        !may_be_late && self.last_earlier().is_none_or(|it| list.period() <= it)
+    }
+
+    /// The last period whose list can do that.
     fn last_earlier(&self) -> Option<Period> {
         let round = (self.trust.network().schedule()).round_at(self.order.start?.time);
         Some(match self.order.outset {
-            // It would have its receipt by now, had the farewell not been waiting for a list.
-            Some((true, _)) => round.next().next(),
+            // It would have its receipt by now, had the farewell not been waiting for a list, or a voiding come between.
+            Some((true, _)) if self.order.later_lead_s == 0 => round.next().next(),
             _ => round,
         })
     }
@@ -105,7 +128,8 @@ impl Agent {
     /// What an earlier list could clear it of, if it must stand down for this one.
     fn doubt(&self, document: &Document) -> Option<Doubt> {
         let identity = &self.wanted.profile.identity;
-        let revision = listing::revision(document, identity).filter(|it| self.is_ahead(*it))?;
+        let revision =
+            listing::revision(document, identity).filter(|it| self.is_ahead(*it, document))?;
         let parent = document.body().parent.map(|it| it.period);
         // After an outage the parent is that list, however old.
         let Period(last) = (parent.into_iter().chain(self.last_earlier())).min()?;
@@ -119,6 +143,7 @@ impl Agent {
         for period in doubt.unseen.clone().rev() {
             if let Some(list) =
                 published_through(&*self.transport, &self.trust, Period(period)).await
+                && !listing::is_first_after_voiding(&list)
             {
                 doubt.unseen = period + 1..=*doubt.unseen.end();
                 return listing::revision(&list, &self.wanted.profile.identity)

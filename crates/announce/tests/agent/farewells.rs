@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use lanternway_format::admission::Left;
-use lanternway_format::revision;
+use lanternway_format::{Body, Height, VoidPeriods, revision};
 
 use super::world::*;
 use super::*;
@@ -73,14 +73,23 @@ async fn yields_to<const FAREWELL_S: i64>(voidings: usize) -> bool {
 
 async fn yields_in(world: World, farewell_s: i64) -> bool {
     let list = showing(&world, 7, farewell_s, false);
+    yields_with(world, list).await
+}
+
+async fn yields_with(world: World, list: Document) -> bool {
     let agent = world.agent(0);
     tokio::time::sleep(2 * mock::PERIOD).await;
+    stands_down(agent, || Some(list.clone())).await
+}
+
+/// Whether it does that, or else gets a receipt.
+async fn stands_down(agent: Agent, newest: impl Fn() -> Option<Document>) -> bool {
     let report = |event: Event<'_>| match event {
         Event::Failed { .. } => ControlFlow::Continue(()),
         Event::Withdrawn(_) | Event::MaybeWithdrawn(_) => ControlFlow::Break(true),
         _ => ControlFlow::Break(false),
     };
-    let outcome = agent.run_within(mock::PERIOD, || Some(list.clone()), report);
+    let outcome = agent.run_within(mock::PERIOD, newest, report);
     outcome.await.unwrap()
 }
 
@@ -251,24 +260,52 @@ async fn after_a_slow_start_it_has_its_starts_rank_under_the_lead_once_a_receipt
     assert_eq!(world.signed(), [0, LEAD_S]);
 }
 
-/// The network has had a voiding, and no list shows yet a farewell from before the agent's start.
-async fn returns_at_once(link_is_late_by: std::time::Duration) -> bool {
+/// The same list, if it names a voiding of this period and the next, which came with the list so many before it.
+fn after_voiding(world: &World, list: &Document, first: Period, lists_ago: u64) -> Document {
+    let (mut body, last) = (Body::clone(list.body()), first.next());
+    let run = VoidPeriods { first, last };
+    body.height = Height(4);
+    body.voidings.0.insert(run, body.height.before(lists_ago));
+    body.add_past_voidings(&[run].into());
+    world.net.sign(body)
+}
+
+/// The agent starts in period 6, a minute after a farewell that no list shows yet. It has the list of this period,
+/// which may remember the network's one voiding from so many lists ago. Returns what it signs at its first try.
+async fn signs_at_once(link_is_late_by: Duration, list: Option<(u64, u64)>) -> Vec<i64> {
     let world = world_with(known::<LEAD_S>, 1);
-    tokio::time::sleep(60 * SECOND).await;
+    let list = list.map(|(period, lists_ago)| {
+        let plain = world.net.body(Period(period), None, Vec::new());
+        after_voiding(&world, &world.net.sign(plain), Period(900), lists_ago)
+    });
+    tokio::time::sleep(mock::PERIOD).await;
     let agent = world.agent(0);
     tokio::time::sleep(link_is_late_by).await;
-    world.first_try(agent).await.is_ok()
+    (agent.run(|| list.clone(), |_| ControlFlow::Break(()))).await;
+    world.signed()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it must wait for a list")]
 async fn a_slow_start_after_a_voiding_passes_an_earlier_farewell_at_once() {
-    assert!(
-        returns_at_once(Default::default()).await,
-        "the control failed"
-    );
-    let has_returned = returns_at_once(2 * mock::PERIOD).await;
-    assert!(has_returned, "it must wait for a list");
+    let signed = signs_at_once(2 * mock::PERIOD, Some((6, 1))).await;
+    assert_eq!(signed, [LEAD_S + 60]);
+}
+
+/// A later farewell may have been signed before the voiding in either. The list that first names one may be late.
+#[tokio::test(start_paused = true)]
+async fn it_takes_no_lead_from_a_list_that_may_have_come_after_its_start() {
+    for list in [(7, 1), (6, 0)] {
+        assert_eq!(signs_at_once(2 * mock::PERIOD, Some(list)).await, [60]);
+    }
+}
+
+/// A known limit, since nothing that is signed then dates the voiding.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it must wait for a list")]
+async fn a_slow_start_passes_it_at_once_though_no_earlier_list_remembers_the_voiding() {
+    let passes = async |late| signs_at_once(late, None).await == [LEAD_S + 60];
+    assert!(passes(Duration::ZERO).await, "the control failed");
+    assert!(passes(2 * mock::PERIOD).await, "it must wait for a list");
 }
 
 /// So it is with every true list, for six periods after a receipt that names a void one.
@@ -297,33 +334,68 @@ async fn an_agent_that_was_cut_off_yields_to_a_farewell_of_a_void_time() {
     assert!(yields_to::<3600>(1).await);
 }
 
+/// Under the lead, such a farewell looks older than the agent's start. It is that, if the void time was another.
+#[tokio::test(start_paused = true)]
+async fn it_yields_to_one_of_a_void_time_that_was_most_of_a_year_ahead() {
+    const AHEAD_S: i64 = LEAD_S - 86_400;
+    for (void_s, expected) in [(AHEAD_S, true), (AHEAD_S - 3600, false)] {
+        let world = world_with(known::<AHEAD_S>, 1);
+        let first = Period(5 + void_s as u64 / 60);
+        let list = after_voiding(&world, &showing(&world, 7, AHEAD_S, false), first, 1);
+        assert_eq!(yields_with(world, list).await, expected);
+    }
+}
+
+/// The list that first names a voiding is made once operators have acted, which may be long after its cut.
+#[tokio::test(start_paused = true)]
+async fn it_yields_to_one_of_a_void_time_in_a_list_that_was_cut_before_its_start() {
+    for (lists_ago, expected) in [(0, true), (1, false)] {
+        let world = world_with(known::<3600>, 1);
+        let list = showing(&world, 5, 3600, false);
+        let list = after_voiding(&world, &list, Period(65), lists_ago);
+        world.earlier.lock().unwrap().push(list.clone());
+        assert_eq!(yields_with(world, list).await, expected);
+    }
+}
+
+/// It was told the time at its start, but got no receipt before the accident, the farewell and the voiding.
+#[tokio::test(start_paused = true)]
+async fn it_yields_to_one_of_a_void_time_just_after_a_prompt_start() {
+    let before = world_with(|_, _| BUSY, 0);
+    let list = after_voiding(&before, &showing(&before, 7, 3600, false), Period(65), 1);
+    let (agent, after) = agent_across_a_voiding(&before, known::<3600>);
+    let newest = || (after.start.1.elapsed() >= 40 * SECOND).then(|| list.clone());
+    assert!(stands_down(agent, newest).await);
+}
+
 /// Its file may be newer than the lead at its start, under which a later farewell was signed.
 #[tokio::test(start_paused = true)]
 async fn after_a_slow_start_it_takes_no_lead_from_its_file() {
     let mut world = world_with(known::<30>, 1);
     let mut file = world.net.network.file().clone();
     let (first, last) = (Period(900), Period(900));
-    file.void = vec![lanternway_format::VoidPeriods { first, last }];
+    file.void = vec![VoidPeriods { first, last }];
     world.net.network = Arc::new(lanternway_format::Network::new(file).unwrap());
     assert!(yields_in(world, 30).await);
 }
 
-/// A voiding comes between its tries, and its origin then repeats a receipt from before a later farewell.
-#[tokio::test(start_paused = true)]
-async fn a_receipt_allows_only_the_lead_that_had_been_told_when_it_signed() {
-    let before = world_with(|_, _| BUSY, 0);
+/// An agent whose authorities have a voiding 20 s after its start and then follow this script, and those.
+fn agent_across_a_voiding(before: &World, script: fn(u16, i64) -> Answer) -> (Agent, World) {
     let mut after = before.clone();
-    (after.script, after.lead_s) = (|_, _| GOOD, LEAD_S as u32);
+    (after.script, after.lead_s) = (script, LEAD_S as u32);
     let (earlier, later) = (before.clone(), after.clone());
     let description = testing::descriptor(0, system_time()).into();
     let agent = mock::bare_agent(&before.net, description, move |seat, path, body| {
         let is_early = earlier.start.1.elapsed() < 20 * SECOND;
         if is_early { &earlier } else { &later }.reply(seat, path, body)
     });
-    let report = |event: Event<'_>| match event {
-        Event::Acknowledged(..) => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    };
-    agent.run(|| None, report).await;
+    (agent, after)
+}
+
+/// A voiding comes between its tries, and its origin then repeats a receipt from before a later farewell.
+#[tokio::test(start_paused = true)]
+async fn a_receipt_allows_only_the_lead_that_had_been_told_when_it_signed() {
+    let (agent, after) = agent_across_a_voiding(&world_with(|_, _| BUSY, 0), |_, _| GOOD);
+    assert!(!stands_down(agent, || None).await);
     assert_eq!(after.signed(), [0]);
 }
