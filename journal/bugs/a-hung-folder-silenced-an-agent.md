@@ -16,4 +16,4 @@
 
 **Tests.** That script now demands that the relay answers and stays `Running`. `a_look_that_hangs_is_reported_and_holds_up_no_later_one` covers the pool.
 
-**What is left.** A changed signing key is still read in the agent's task, just after its folder has answered. So a hang that begins in that moment stops the agent as before.
+**The rest.** At first a changed signing key or family certificate was still read in the agent's task, just after its folder had answered. A hang that began in that moment stopped the agent as before. Those reads and the writing of the spare key now use the pool too, without the folder's lock. `a_key_file_whose_read_hangs_does_not_hold_up_the_task_that_answers_probes` shows it with a named pipe, which answers a look and holds up a read.

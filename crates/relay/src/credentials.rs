@@ -52,6 +52,11 @@ impl Credentials {
         Some(self.key.certificate()?.expires)
     }
 
+    /// The revision with which these begin, in a folder that has `used` this one.
+    pub fn least_revision(&self, used: u32) -> u32 {
+        used.saturating_add(1).max(self.first_revision)
+    }
+
     /// Whether the two, of one identity, would sign the same descriptor.
     pub fn is_like(&self, other: &Self) -> bool {
         let signs = |it: &Self| (it.key.certificate(), it.first_revision);

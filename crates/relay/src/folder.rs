@@ -44,6 +44,12 @@ impl Folder {
         Ok(Self { dir, lock })
     }
 
+    /// The same, for reading.
+    pub fn unheld(&self) -> Self {
+        let (dir, lock) = (self.dir.clone(), None);
+        Self { dir, lock }
+    }
+
     pub fn is_held(&self) -> bool {
         self.lock.is_some()
     }

@@ -1,5 +1,6 @@
 //! The agent: a probe server, a client and an uploader, run together.
 
+mod disk;
 mod renewal;
 mod serving;
 

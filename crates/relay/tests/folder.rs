@@ -5,12 +5,15 @@ mod seats;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{OnceLock, mpsc::channel};
 use std::time::Duration;
 
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{ExitPolicy, Network, Profile, revision};
 use lanternway_net::system_time;
 use lanternway_relay::{Relay, Settings};
+use tokio::sync::oneshot;
 
 fn fixture() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/relay-v1")
@@ -95,4 +98,39 @@ async fn it_keeps_its_keys() {
 async fn a_damaged_descriptor_does_not_stop_it() {
     let profile = uploaded(|dir| fs::write(dir.join("descriptor"), "junk").unwrap()).await;
     assert_eq!(profile.identity, uploaded(|_| {}).await.identity);
+}
+
+/// A pipe answers a look at the folder, and then holds up its reader for as long as a writer has it open.
+#[tokio::test]
+async fn a_key_file_whose_read_hangs_does_not_hold_up_the_task_that_answers_probes() {
+    for name in ["signing.key", "family.cert"] {
+        let seats = seats::Seats::bind().await;
+        let net = TestNetwork::with(system_time(), Duration::from_secs(60), |it| {
+            seats.put_in(it)
+        });
+        let pipe = OnceLock::new();
+        let change = |dir: &Path| {
+            fs::remove_dir_all(dir.join("documents")).unwrap();
+            pipe.set(dir.join(name)).unwrap();
+        };
+        let hang = async {
+            seats.first_upload(&net).await;
+            let pipe = pipe.get().unwrap().clone();
+            let made = Command::new("mkfifo").arg(&pipe).status();
+            assert!(made.unwrap().success());
+            let ((begun, has_begun), (went_on, has_gone_on)) = (oneshot::channel(), channel());
+            let writer = std::thread::spawn(move || {
+                let _open = fs::File::options().write(true).open(&pipe).unwrap();
+                begun.send(()).unwrap();
+                let has_gone_on = has_gone_on.recv_timeout(Duration::from_secs(30)).is_ok();
+                fs::remove_file(pipe).unwrap();
+                has_gone_on
+            });
+            has_begun.await.unwrap();
+            let _ = went_on.send(());
+            writer.join().unwrap()
+        };
+        let has_gone_on = run(Network::clone(&net.network), change, hang).await;
+        assert!(has_gone_on, "the task waits for {name}");
+    }
 }

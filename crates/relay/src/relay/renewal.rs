@@ -1,6 +1,7 @@
 //! Takes up a new signing key or family certificate while the agent runs.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use lanternway_files::config::FileError;
 use lanternway_format::AuthoritiesTime;
@@ -8,10 +9,11 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::Relay;
+use super::disk::Disk;
 use super::serving::Live;
 use crate::aside::aside;
 use crate::credentials::Credentials;
-use crate::family::{self, Consent};
+use crate::family::Consent;
 use crate::key_watch::{GRACE, POLL_INTERVAL};
 use crate::{RelayError, Settings};
 
@@ -29,9 +31,7 @@ impl Relay {
         let (mut good_at, mut next_complaint) = (Instant::now(), Instant::now());
         let (mut seen, mut good_readings) = (None, 0);
         loop {
-            // Only a folder that has just answered is read in this task.
-            let files = self.files.clone();
-            let versions = aside(move || files.versions(), || self.note_hang()).await;
+            let versions = self.on_disk(|disk| disk.files.versions()).await;
             let now = live.clock.now();
             let versions = Some((versions, self.merge_version(), now.is_some()));
             let mut own = live.credentials.lock().expect("no holder panics").clone();
@@ -40,8 +40,9 @@ impl Relay {
             }
             let mut fault = None;
             if good_readings < READINGS_TO_SETTLE {
-                let key_fault = self.renew_key(live, &mut own, now)?.map(RelayError::from);
-                fault = key_fault.or(self.renew_family(live, settings).err());
+                let key_fault = self.renew_key(live, &mut own, now).await?;
+                let family_fault = self.renew_family(live, settings).await.err();
+                fault = key_fault.map(RelayError::from).or(family_fault);
             }
             (good_at, good_readings) = match fault {
                 None => (Instant::now(), READINGS_TO_SETTLE.min(good_readings + 1)),
@@ -59,6 +60,15 @@ impl Relay {
         }
     }
 
+    /// This task also answers probes, so it touches no file itself.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Disk) -> T + Clone + Send + 'static,
+    ) -> T {
+        let disk = Arc::new(self.disk());
+        aside(move || work(&disk), || self.note_hang()).await
+    }
+
     fn note_hang(&self) {
         let trouble = "a look at the key files has not ended; the agent goes on as before";
         warn!("{trouble}");
@@ -66,14 +76,17 @@ impl Relay {
     }
 
     /// Goes by the files' key, or by a better one if that is at fault. Returns the fault.
-    fn renew_key(
+    async fn renew_key(
         &self,
         live: &Live,
         own: &mut Credentials,
         now: Option<AuthoritiesTime>,
     ) -> Result<Option<FileError>, RelayError> {
-        let (network, used) = (&self.network, self.used_revision());
-        let read = (self.files).read(network, Some(self.identity), self.merge_version());
+        let version = self.merge_version();
+        let read =
+            move |disk: &Disk| (disk.files).read(&disk.network, Some(disk.identity), version);
+        let read = self.on_disk(read).await;
+        let used = self.on_disk(Disk::used_revision).await;
         let (offered, fault) = match read {
             Ok(new) if new.key.public() != self.identity => {
                 return Err(RelayError::OtherIdentity(new.key_file));
@@ -86,8 +99,11 @@ impl Relay {
             }
             Err(error) => (None, Some(error)),
         };
-        let spares = fault.as_ref().map(|_| self.files.spares(network));
-        let all = (offered.into_iter().chain([own.clone()])).chain(spares.into_iter().flatten());
+        let spares = match fault {
+            Some(_) => (self.on_disk(|it| it.files.spares(&it.network).collect())).await,
+            None => Vec::new(),
+        };
+        let all = (offered.into_iter().chain([own.clone()])).chain(spares);
         // One that can't upload may still answer probes.
         let flaws = |it: &Credentials| (it.check(now, used).is_err(), !it.is_live(now));
         let best = (all.filter(|it| it.key.public() == self.identity)).min_by_key(flaws);
@@ -96,71 +112,48 @@ impl Relay {
         if !best.is_like(own) {
             best.is_proven = false;
             if best.first_revision != own.first_revision {
-                let least = self.least_revision(&best);
+                let least = best.least_revision(used);
                 live.description.edit(|it| it.profile.revision = least);
             }
             live.key.replace(best.key.clone());
         }
+        let in_use = || live.credentials.lock().expect("no holder panics");
+        // A reload may end this task at the next wait.
+        *in_use() = best.clone();
         if !best.is_proven && fault.is_none() && now.is_some() {
-            best.is_proven = true;
-            self.rely_on(&best);
+            self.rely_on(&best).await;
+            in_use().is_proven = true;
         }
-        *live.credentials.lock().expect("no holder panics") = best.clone();
         *own = best;
         Ok(fault)
     }
 
     /// For a key that counts by the authorities' time.
-    fn rely_on(&self, credentials: &Credentials) {
-        if let Err(error) = self.files.keep(credentials) {
+    async fn rely_on(&self, credentials: &Credentials) {
+        let kept = credentials.clone();
+        let keep = move |disk: &Disk| (disk.files.keep(&kept), disk.files.identity.exists());
+        let (saved, has_identity) = self.on_disk(keep).await;
+        if let Err(error) = saved {
             warn!("no spare of the signing key is saved: {error}");
         }
         let Some(expires) = credentials.expires() else {
             return;
         };
         info!("signing with a key that expires at {expires}");
-        if self.files.identity.exists() {
+        if has_identity {
             let path = self.files.identity.display();
             warn!("{path} is no longer needed here; take it offline");
         }
     }
 
-    fn renew_family(&self, live: &Live, settings: &Settings) -> Result<(), RelayError> {
-        let last = Consent::of(&live.description.get());
-        let family = self.family(settings, false, last)?;
+    async fn renew_family(&self, live: &Live, settings: &Settings) -> Result<(), RelayError> {
+        let (key, last) = (
+            settings.family_key.clone(),
+            Consent::of(&live.description.get()),
+        );
+        let family = (self.on_disk(move |disk| disk.family(key.as_deref(), false, last))).await?;
         live.description.edit(|it| Consent::put(family, it));
         Ok(())
-    }
-
-    pub(super) fn family(
-        &self,
-        settings: &Settings,
-        is_key_new: bool,
-        last: Option<Consent>,
-    ) -> Result<Option<Consent>, RelayError> {
-        let neighbours = self.berth.as_ref().map(|it| it.neighbours.clone());
-        let sources = family::Sources {
-            network: &self.network,
-            identity: self.identity,
-            files: &self.files,
-            key: settings.family_key.as_deref(),
-            is_key_new,
-            neighbours: &neighbours.unwrap_or_default(),
-            may_write: self.folder.is_held(),
-        };
-        sources.read(last)
-    }
-
-    /// The revision with which these credentials begin.
-    pub(super) fn least_revision(&self, credentials: &Credentials) -> u32 {
-        (self.used_revision().saturating_add(1)).max(credentials.first_revision)
-    }
-
-    /// The highest that this folder has signed, as far as it can be read.
-    pub(super) fn used_revision(&self) -> u32 {
-        let last = self.folder.last(&self.network, self.identity);
-        let last = last.ok().flatten().map(|it| it.profile.revision);
-        (last.max(self.folder.highest_sent(self.identity))).unwrap_or(0)
     }
 
     fn merge_version(&self) -> Option<u32> {

@@ -83,7 +83,7 @@ impl Relay {
         if let Some(fault) = setup.family_fault.take_if(|_| is_strict) {
             return Err(fault);
         }
-        setup.descriptor.profile.revision = self.least_revision(&self.opened);
+        setup.descriptor.profile.revision = self.opened.least_revision(self.disk().used_revision());
         let description = Description::from(setup.descriptor.clone());
         let preferred = configs.clone();
         let agent = (self.agent(self.opened.key.clone(), description.clone())?)
@@ -190,7 +190,7 @@ impl Relay {
                 .read(&self.network, Some(self.identity), None)
                 .err()
         });
-        let spent = self.opened.check(None, self.used_revision()).err();
+        let spent = self.opened.check(None, self.disk().used_revision()).err();
         let faults = [
             unread.flatten().or(spent).map(Into::into),
             setup.family_fault,
@@ -240,7 +240,8 @@ impl Relay {
         (descriptor.profile.onion_key, descriptor.profile.extras) =
             AnnouncedKeys::of(&config, &self.folder).read()?;
         let last = last.and_then(Consent::of);
-        let (family, family_fault) = match self.family(settings, is_key_new, last) {
+        let family_key = settings.family_key.as_deref();
+        let (family, family_fault) = match self.disk().family(family_key, is_key_new, last) {
             Ok(family) => (family, None),
             Err(fault) if last.is_some() => (last, Some(fault)),
             Err(fault) => return Err(fault),
