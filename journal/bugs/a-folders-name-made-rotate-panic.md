@@ -16,4 +16,4 @@ The report has a readable form of it.
 
 ## Test
 
-`a_key_is_renewed_into_a_folder_whose_name_is_not_utf8` in `crates/lanternway/tests/commands/founding.rs`.
+`a_key_is_renewed_into_a_folder_whose_name_is_not_utf8` in `crates/lanternway/tests/commands/keys.rs`.

@@ -16,4 +16,4 @@ Remarks ignore a failed write, and the key is made before the remark. An approva
 
 ## Test
 
-`a_standard_error_that_takes_no_writes_stops_no_command_halfway` in `crates/lanternway/tests/commands/founding.rs`.
+`a_standard_error_that_takes_no_writes_stops_no_command_halfway` in `crates/lanternway/tests/commands/keys.rs`.

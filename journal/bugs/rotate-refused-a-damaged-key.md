@@ -16,4 +16,4 @@ It warns and goes on, with all of the identity's readable keys. A successor's ke
 
 ## Test
 
-`a_key_is_renewed_beside_a_damaged_one_or_a_successors` in `crates/lanternway/tests/commands/founding.rs`.
+`a_key_is_renewed_beside_a_damaged_one_or_a_successors` in `crates/lanternway/tests/commands/keys.rs`.

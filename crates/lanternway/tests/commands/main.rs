@@ -11,6 +11,7 @@ mod fixtures;
 mod founding;
 mod handover;
 mod identity;
+mod keys;
 mod log;
 mod merge_order;
 mod named;
