@@ -101,8 +101,8 @@ fn a_full_record_gives_way_only_to_a_relay_that_had_served_longer_when_it_was_hi
     }
 }
 
-#[test]
-fn the_records_leave_the_largest_committee_its_lines_of_the_annex() {
+/// Whether the annex has room for all of the largest committee's lines, beside as many records as it keeps.
+fn leaves_room(version: Version) -> bool {
     use lanternway_format::{Committee, limits::MAX_OTHER_LINES, revision::MAX_LEADING_VOIDINGS};
 
     let record = |relay| Sanctioned {
@@ -113,13 +113,22 @@ fn the_records_leave_the_largest_committee_its_lines_of_the_annex() {
     let records = Vec::from_iter((1..=Sanctioned::MAX as u32).map(record));
     // Two keys, a share and at most an opening for each seat, the log's nodes, `left-since` and the last map.
     let others = 4 * Committee::MAX_MEMBERS + 64 + MAX_LEADING_VOIDINGS + 2;
-    for (version, fits) in [(Version::V7, false), (Version::NEWEST, true)] {
-        let mut world = World::new([rejected(0)]);
-        world.edit(|body| body.add_sanctioned(&records));
-        world.vote_hit(version, 0);
-        let kept = world.parent.unverified_body().all_sanctioned().count();
-        assert_eq!(kept + others <= MAX_OTHER_LINES, fits);
-    }
+    let mut world = World::new([rejected(0)]);
+    world.edit(|body| body.add_sanctioned(&records));
+    world.vote_hit(version, 0);
+    world.parent.unverified_body().all_sanctioned().count() + others <= MAX_OTHER_LINES
+}
+
+#[test]
+fn the_records_leave_the_largest_committee_its_lines_of_the_annex() {
+    assert!(leaves_room(Version::NEWEST));
+}
+
+/// A known limit, since a released merge version can't change.
+#[test]
+#[should_panic(expected = "the annex overflows")]
+fn the_records_of_version_7_leave_the_largest_committee_its_lines() {
+    assert!(leaves_room(Version::V7), "the annex overflows");
 }
 
 #[test]

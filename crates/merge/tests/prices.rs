@@ -3,7 +3,7 @@
 mod world;
 
 use lanternway_format::{
-    Body, Entry, Height, Profile, PublicKey, Standing,
+    Body, Entry, Flags, Height, Profile, PublicKey, Standing,
     admission::Prefix,
     limits::{MAX_ANNEX_BYTES, MAX_ENTRIES, entry_bytes},
     testing,
@@ -97,6 +97,21 @@ fn a_new_nickname_or_contact_costs_a_quarter_of_its_length_even_in_a_farewell() 
     for farewell in [long.clone(), without] {
         assert_eq!(charge(&with_it, farewell), Charge::default());
     }
+}
+
+/// A known limit. Budgets pay for uploads, and the codec's `flapping.rs` bounds what this costs clients.
+#[test]
+#[should_panic(expected = "it stops and starts for free")]
+fn a_relay_that_keeps_stopping_and_starting_spends_its_ranges_budget() {
+    let (world, mut budgets) = (World::new([testing::entry(0)]), budgets(|_| {}));
+    let mut body = Body::clone(world.parent.unverified_body());
+    let prefix = Prefix::budgeted(body.entries[0].profile.address().unwrap().ip())[0];
+    for height in 101..105 {
+        body.height = Height(height);
+        body.entries[0].flags.toggle(Flags::RUNNING);
+        budgets.advance(&world.test.network, &body, []);
+    }
+    assert!(budgets.spent(prefix) > 0, "it stops and starts for free");
 }
 
 #[test]

@@ -277,10 +277,14 @@ fn one_range_with_the_longest_descriptors_delays_another_by_one_batch_at_the_cut
     assert!(flood.iter().any(|it| !rig.world.replies.contains_key(it)));
 }
 
-#[test]
-fn a_lasting_flood_from_a_hundred_ranges_does_not_delay_a_range_that_has_been_quiet() {
-    let mut rig = Rig::with(|body| list(body, 0..2001));
+/// Whether a range's upload soon has its receipt, after a hundred others have flooded for 30 s while a peer is down.
+fn is_served_beside_a_flood(has_just_uploaded: bool) -> bool {
+    let mut rig = Rig::with(|body| list(body, 0..2002));
     rig.script([8], |peer| peer.tells = false);
+    if has_just_uploaded {
+        rig.sender = address(100, 0);
+        rig.post(&longest(&rig, 2001..2002));
+    }
     for wave in 0..10 {
         for range in 0..100 {
             rig.sender = address(range, 0);
@@ -292,7 +296,19 @@ fn a_lasting_flood_from_a_hundred_ranges_does_not_delay_a_range_that_has_been_qu
     rig.sender = address(100, 0);
     let ticket = rig.post(&longest(&rig, 2000..2001))[0];
     rig.wait(2 * RESEND);
-    assert!(matches!(rig.world.replies.get(&ticket), Some(Ok(_))));
+    matches!(rig.world.replies.get(&ticket), Some(Ok(_)))
+}
+
+#[test]
+fn a_lasting_flood_from_a_hundred_ranges_does_not_delay_a_range_that_has_been_quiet() {
+    assert!(is_served_beside_a_flood(false));
+}
+
+/// A known limit. It then looks like one of the flood's.
+#[test]
+#[should_panic(expected = "it waits with the flood")]
+fn a_lasting_flood_does_not_delay_a_range_that_has_uploaded_within_a_minute() {
+    assert!(is_served_beside_a_flood(true), "it waits with the flood");
 }
 
 #[test]

@@ -132,6 +132,19 @@ fn a_signing_key_brings_no_relay_into_a_list_that_forgets_revocations() {
     assert_eq!(rig.upload(&said).err(), refused(NotTaken(6)));
 }
 
+/// A known limit, and the price of the rule above.
+#[test]
+#[should_panic(expected = "it needs its identity key")]
+fn after_an_order_back_a_dropped_relay_returns_by_its_signing_key() {
+    let returns = |version| {
+        let mut rig = Rig::with(|body| body.merge_version = version);
+        let said = under(&rig, certificate(&rig, 1, 7, rig.time() + DAY), |_| {});
+        rig.upload(&said).is_ok()
+    };
+    assert!(returns(7), "the control failed");
+    assert!(returns(6), "it needs its identity key");
+}
+
 #[test]
 fn after_an_order_back_a_listed_relay_changes_and_leaves_by_a_signing_key_that_counts() {
     let now = rig(6).time();
