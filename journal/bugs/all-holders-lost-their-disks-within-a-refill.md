@@ -15,6 +15,6 @@
 
 A voiding takes back the latest lists, and a running agent uploads again by itself. What nobody repeats is a farewell or a single upload, and its revision is the time. So the first page now has the latest 32 of those, where a key's place was by chance. It costs no message and no byte.
 
-That narrows the window, and nothing closes it: a copy takes time, and every holder may lose its disk within any time. Keys whose revisions are far ahead go first without need, and a retirement of a key that the list never had goes last.
+That narrows the window, and [nothing closes it](../design/proofs-of-the-limits.md#a-void-list-as-the-only-witness). Keys whose revisions are far ahead go first without need, and a retirement of a key that the list never had goes last.
 
 **Tests.** `it_asks_first_for_the_latest_uploads_and_in_the_end_for_all` passes. `so_it_does_if_they_have_lost_them_faster_than_a_refill` is expected to fail.

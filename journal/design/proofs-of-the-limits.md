@@ -180,6 +180,15 @@ They have the same files and clocks in both, and hear the same. Only the first r
 | All honest holders of an unlisted upload lose their disks at once | No honest authority has a copy. A receipt can't wait for more than six while three are down |
 | Two liars with four revoked keys are all that an agent reaches | It gets the same bytes as from an honest origin in a network that has revoked no key. Only a newer list says otherwise |
 
+### A void list as the only witness
+
+A copy takes time, so under any protocol each holder can lose its disk before its copy has arrived elsewhere. To count it as down meanwhile doesn't put off the next loss. Only the lists are then left, and operators void them.
+
+1. Those lists were signed by clocks that were ahead, and show a retirement with a receipt. It must be listed again.
+2. Liars and thieves signed the first of them, and invented the retirement. Honest authorities caught up with that chain, and went on with it. It must not be listed again, or a voiding wouldn't mend a forgery.
+
+In both runs the same keys have signed the same lists, the network file is the same, and no honest disk has the relay's signature. So any rule is wrong in one. A signature in each entry would tell them apart, and is [a copy](../bugs/all-holders-lost-their-disks-within-a-refill.md) of 64 bytes and all unlisted fields for each relay, in every annex. Otherwise only the relay's operator can, by giving the command again. The test is `so_it_does_if_they_have_lost_them_faster_than_a_refill`.
+
 ### A late upload that is given up
 
 An upload is late only after a disk snapshot beside two liars, or after a voiding. A running agent then uploads again, so this concerns `--once`, `--leave` and `--retire`, and `audit receipt` shows the loss. It takes one more of these:
@@ -266,6 +275,23 @@ One operator names a range or family. A relay there sees that in the public vote
 
 The four see the same lists, votes and uploads in both runs, and have the same configuration. Three early votes tell the runs apart, and record a hit. With fewer, only the operators know whom they mean,
 and they say so by naming the ids that `show --named-by` prints. The tests are `a_relay_that_left_a_range_before_three_named_it_is_free` and `a_relay_that_moves_while_operators_come_to_agree_is_caught_by_its_id`.
+
+### A family's consent
+
+A family key has consented to a relay, and is offline. The relay goes on uploading with that consent, and the other members renew their signing keys.
+
+1. Its operator still owns it. It must stay in the family, or a path could have two of that operator's relays.
+2. Its operator has lost it, and wants it out.
+
+Unless the family key signs something new, the authorities get the same messages in both runs. So a fix needs a new statement in one of them.
+
+| Statement, each only reasoned | Verdict |
+|---|---|
+| In the first run: a consent that ends with the signing key's certificate, which needs no new field | An honest relay leaves its family at each renewal without the family key, which operators were promised it wouldn't. A listed relay needs no upload, so the annex must also record each end. The consents that exist would never end, and release 0.6 couldn't check the new ones |
+| In the second: a revocation | A new kind of upload, which the list must remember for as long as the relay's key exists. Keys cost nothing, so that memory could be flooded |
+| In the second: consents of a new family key for the others | It exists, takes one command, and needs no memory |
+
+The test is `a_relay_that_its_family_has_stopped_certifying_is_out_of_it`.
 
 ### A guard that a map never named
 
