@@ -1,5 +1,5 @@
-//! Checks the stored votes again after each start. The release that stored them may not have been able to open them,
-//! and then can't have noticed that a liar had left out their uploads.
+//! Checks the stored votes again after each start, and any that parity brings back. The release that stored them may not
+//! have been able to open them, and then can't have noticed that a liar had left out their uploads.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -23,6 +23,7 @@ pub async fn run(shared: Arc<Shared>) -> Infallible {
     let (older, recent) = lists.split_at(lists.len().saturating_sub(HISTORY_DOCUMENTS));
     for (lists, rest) in [(recent, 0), (older, REST)] {
         for &list in lists {
+            check_restored(&shared).await;
             let turn = shared.decoding.lock().await;
             let start = Instant::now();
             previous = block_in_place(|| check(store, list, previous.as_ref()));
@@ -30,7 +31,18 @@ pub async fn run(shared: Arc<Shared>) -> Infallible {
             sleep(start.elapsed() * rest).await;
         }
     }
-    std::future::pending().await
+    drop(previous);
+    loop {
+        check_restored(&shared).await;
+        sleep(shared.tick()).await;
+    }
+}
+
+async fn check_restored(shared: &Shared) {
+    while let Some(list) = shared.store.take_unchecked() {
+        let _turn = shared.decoding.lock().await;
+        block_in_place(|| check(&shared.store, list, None));
+    }
 }
 
 /// Returns the list, since the next is soonest rebuilt from it.

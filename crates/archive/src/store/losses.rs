@@ -106,6 +106,9 @@ impl Store {
         if self.is_writer {
             (self.stalls).time(|| record.write(&self.shelves, &payload))?;
             tracing::warn!("{} is made again", path.display());
+            if let Record::Votes(list) = record {
+                locked(&self.unfit).note_restored(list);
+            }
         } else {
             tracing::warn!("parity stands in for {}", path.display());
             locked(&self.restored).insert(path, (record, payload));

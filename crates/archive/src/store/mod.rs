@@ -10,6 +10,7 @@ mod losses;
 mod parity;
 mod record;
 mod stalls;
+mod unfit;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
@@ -29,6 +30,7 @@ use parity::{Content, Files};
 pub(crate) use record::Shelf;
 use record::{Link, Record};
 pub(crate) use stalls::Stalls;
+use unfit::Unfit;
 
 /// One each for the newest, a walk along the chain, the index and a reader. Each takes megabytes.
 const LISTS_AT_HAND: usize = 4;
@@ -51,11 +53,10 @@ pub struct Store {
     harmed: Mutex<BTreeSet<Shelf>>,
     /// The files and folders whose last read failed. That is no proof that they are gone.
     unreadable: Mutex<BTreeMap<PathBuf, Shelf>>,
-    /// The lists whose files of votes are as they were written, and yet of no use.
-    unfit: Mutex<BTreeSet<DocumentId>>,
+    unfit: Mutex<Unfit>,
     /// Whether the newest list had expired at the last scrub, so that the authorities may be gone for good.
     has_ended: AtomicBool,
-    /// Those that have got a file since then which is too old to wait for its parity.
+    /// Those that have got a file since then which is too old to wait for its parity, or whose parity may have better votes.
     bare: Mutex<BTreeSet<Shelf>>,
     /// A reader changes nothing.
     is_writer: bool,
@@ -195,12 +196,6 @@ impl Store {
         let packed = packed.map_err(|error| FileError::new(&self.shelves, error))?;
         let _turn = self.take_turn()?;
         self.write(Record::Votes(list), &packed)
-    }
-
-    /// Counts a list's votes as lacking until others are added. Their file stays meanwhile, since it may have some.
-    pub(crate) fn reject_votes(&self, list: DocumentId) {
-        locked(&self.unfit).insert(list);
-        self.edit(|_| {});
     }
 
     /// Mends a shelf on which damage has shown, or writes one of the further deltas and snapshots that keep reads
@@ -366,7 +361,7 @@ impl Store {
         assert!(self.is_writer, "a reader writes nothing");
         (self.stalls).time(|| record.write(&self.shelves, payload))?;
         if let Record::Votes(list) = record {
-            locked(&self.unfit).remove(&list);
+            locked(&self.unfit).lists.remove(&list);
         }
         let newest_shelf = || self.catalog().newest().map(|it| Shelf::of(it.period));
         let before = newest_shelf();
@@ -419,7 +414,7 @@ impl Store {
         let mut catalog = locked(&self.catalog);
         let mut records = catalog.records.clone();
         edit(&mut records);
-        for list in locked(&self.unfit).iter() {
+        for list in &locked(&self.unfit).lists {
             records.remove(&Record::Votes(*list));
         }
         *catalog = Arc::new(Catalog::new(records, &self.network));

@@ -20,7 +20,7 @@ use recovery::Recovery;
 const MEMBERS: usize = 64;
 
 /// One file's content. A list that is fetched again may come with other signatures, so a name isn't enough.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Content {
     bytes: usize,
     digest: Digest,
@@ -66,10 +66,10 @@ pub fn mend_and_cover(
     let folder = shelf.path(&store.shelves);
     // Groups may overlap, so each file that comes back may bring back others.
     let (by_sum, by_recovery) = loop {
-        let before = sound.len();
+        let before = sound.clone();
         let by_sum = mend_all::<Sum>(store, shelf, sound)?;
         let by_recovery = mend_all::<Recovery>(store, shelf, sound)?;
-        if sound.len() == before {
+        if *sound == before {
             break (by_sum, by_recovery);
         }
     };
@@ -144,7 +144,8 @@ fn read<C: Code>(store: &Store, shelf: Shelf, path: &Path) -> Option<(Vec<(Recor
     binary::decode(content).ok()
 }
 
-/// Makes the missing members again, if it can. One that has come back with other bytes stays, and is of no use here.
+/// Makes the missing members again, if it can. One that has come back with other bytes is of no use here, and stays
+/// unless those were rejected.
 fn mend<C: Code>(
     store: &Store,
     members: &Members,
@@ -152,7 +153,10 @@ fn mend<C: Code>(
     sound: &mut Files,
 ) -> Result<(), FileError> {
     let lost = Vec::from_iter(members.iter().filter(|member| !is_sound(sound, member)));
-    if lost.len() > C::LOSSES || lost.iter().all(|(record, _)| sound.contains_key(record)) {
+    let is_wanted = |sound: &Files, (record, content): &(Record, Content)| {
+        (sound.get(record)).is_none_or(|it| store.was_rejected(it) && !store.was_rejected(content))
+    };
+    if lost.len() > C::LOSSES || !lost.iter().any(|member| is_wanted(sound, member)) {
         return Ok(());
     }
     let kept = |member| is_sound(sound, member).then(|| payload(store, member));
@@ -160,7 +164,7 @@ fn mend<C: Code>(
     let restored = code.restore(&payloads?).unwrap_or_default();
     for (&(record, content), mut payload) in lost.into_iter().zip(restored) {
         payload.truncate(content.bytes);
-        if !sound.contains_key(&record) && Content::of(&payload) == content {
+        if is_wanted(sound, &(record, content)) && Content::of(&payload) == content {
             store.restore(record, payload)?;
             sound.insert(record, content);
         }
