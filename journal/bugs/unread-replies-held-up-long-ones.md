@@ -21,6 +21,8 @@ On real processes, 200 connections from 100 ranges asked for a list of 9.5 MB an
 
 **Tests.** `many_ranges_that_read_no_replies_keep_nobody_waiting`, `a_slow_reader_among_them_gets_its_whole_reply` and `a_reply_that_has_changed_when_it_is_made_again_is_broken_off`.
 
-**Cost.** Each long reply is hashed and copied once, and each connection may hold a part, as it could a short reply. A table that is made again after a new list has changed it is broken off short of its stated length.
+**Cost.** Each long reply is hashed and copied once, and each connection may hold a part, as it could a short reply.
 
-**The fix let one address do that.** At first the reply that was read longest ago gave way, and a model showed that 40 idle connections of one host broke off a slow reader's table. Now the range that holds the most gives way (`one_range_that_reads_no_replies_breaks_off_no_table`). Strangers in 32 ranges still can (`many_ranges_that_read_no_replies_break_off_no_table`), where they could keep the table from everyone before.
+**The fix let one address do that.** At first the reply that was read longest ago gave way, and a model showed that 40 idle connections of one host broke off a slow reader's table. Now the range that holds the most gives way (`one_range_that_reads_no_replies_breaks_off_no_table`).
+
+**Strangers in 32 ranges still could,** since a reply was made again from the newest list. Now each remembers what it was made from: a table of relays and `/v1/next` their list, and the totals their last period. The index can't go back, and holding its old pages would let strangers make its file grow. So a long answer to a query is kept compressed, which takes less than a part. The tests are `many_ranges_that_read_no_replies_break_off_no_table` and `totals_and_the_newest_list_are_made_again_as_they_were`. A reply can still be broken off if its files fail, or if a lost list comes back into its totals.

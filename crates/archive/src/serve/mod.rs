@@ -1,5 +1,6 @@
 //! The archive's port, and the limits on what askers can make it do.
 
+mod again;
 mod page;
 mod parts;
 #[cfg(test)]
@@ -22,7 +23,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt as _;
-use http::{Method, Request, Response, StatusCode, header};
+use http::{Method, Request, Response, StatusCode, Uri, header};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt as _, Full, StreamBody};
 use hyper::body::{Frame, Incoming};
@@ -110,8 +111,16 @@ impl Service {
             reply.headers_mut().insert(header::ALLOW, allowed);
             return reply;
         }
-        match Route::of(request.uri()) {
-            Some(route) => (self.answer(asker, route.cost(), move || route.answer(&shared))).await,
+        self.get(shared, request.uri(), asker).await
+    }
+
+    async fn get(self: Arc<Self>, shared: Arc<Shared>, uri: &Uri, asker: IpAddr) -> Response<Body> {
+        match Route::of(uri) {
+            Some(route) => {
+                let cost = route.cost();
+                let work = again::repeatable(shared, move |it| route.answer(it));
+                self.answer(asker, cost, work).await
+            }
             None => refusal(StatusCode::NOT_FOUND, "an archive has no such path"),
         }
     }

@@ -55,7 +55,7 @@ impl Made {
 }
 
 impl LongReplies {
-    /// The parts of a long body. They end in an error if it is made again and has changed, as a table may.
+    /// The parts of a long body. They end in an error if it is made again and has changed, as it may once a lost list is back.
     pub fn parts<F: Fn() -> M, M: Future<Output = Option<Made>>>(
         self: &Arc<Self>,
         asker: IpAddr,

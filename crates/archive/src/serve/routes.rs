@@ -4,13 +4,13 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use http::{Response, StatusCode, Uri, header};
-use lanternway_format::{Digest, Document, DocumentId, Period};
+use lanternway_format::{Digest, DocumentId, Period};
 use lanternway_net::wire;
 use lanternway_server::text_reply;
 use serde::Serialize;
 use serde_json::json;
 
-use super::{page, tables, votes};
+use super::{again::Again, page, tables, votes};
 use super::{
     queries::{
         RELAYS_PATH, RELAYS_TABLE_PATH, Refusal, TOTALS_TABLE_PATH, ensure_known, find, onward,
@@ -155,7 +155,11 @@ impl Route {
         match self {
             Self::Page(query) => {
                 let (status, page) = page::render(shared, &query);
-                reply(status, "text/html; charset=utf-8", page.into_string())
+                packed(reply(
+                    status,
+                    "text/html; charset=utf-8",
+                    page.into_string(),
+                ))
             }
             Self::Style => reply(StatusCode::OK, "text/css", include_str!("style.css")),
             Self::Health => match Summary::of(shared) {
@@ -174,10 +178,10 @@ impl Route {
                     &json!({ "lists": lists, "earlier": earlier }),
                 )
             }
-            Self::Relays(query) => json_or_error(find(shared, query.parse())),
+            Self::Relays(query) => packed(json_or_error(find(shared, query.parse()))),
             Self::TotalsTable(query) => match tables::totals(shared, &query) {
-                Ok((table, missing)) => {
-                    let mut reply = csv(Ok(table));
+                Ok((table, again, missing)) => {
+                    let mut reply = csv(Ok((table, again)));
                     reply.headers_mut().insert(MISSING, missing.into());
                     reply
                 }
@@ -208,22 +212,16 @@ fn download(
 ) -> Option<Response<Bytes>> {
     let (catalog, id) = (store.catalog(), named(store, period, digest));
     let list = || store.list(id?);
-    let delta = |base: Option<Document>, target| {
-        Some(lanternway_codec::encode_from(
-            base.as_deref(),
-            &*store.list(target)?,
-        ))
-    };
     let (about, content_type, body) = match part {
         Part::List => (id?, TEXT, list()?.to_text()),
         Part::Annex => (id?, TEXT, list()?.annex_text()),
         Part::Votes => (id?, BINARY, store.votes(id?)?),
         Part::Parent => {
             let parent = catalog.parent(id?)?;
-            (parent, BINARY, delta(list(), parent)?)
+            (parent, BINARY, delta(store, id, parent)?)
         }
         Part::Newest => match catalog.newest()? {
-            newest if newest.period > period => (newest, BINARY, delta(list(), newest)?),
+            newest if newest.period > period => (newest, BINARY, delta(store, id, newest)?),
             newest => (newest, BINARY, Vec::new()),
         },
     };
@@ -236,12 +234,32 @@ fn download(
     reply
         .headers_mut()
         .insert(wire::PERIOD, about.period.0.into());
+    if matches!(part, Part::Newest) {
+        let again = Again::by(move |shared| delta(&shared.store, id, about));
+        reply.extensions_mut().insert(again);
+    }
     Some(reply)
 }
 
-fn csv(table: Result<Vec<u8>, Refusal>) -> Response<Bytes> {
+fn delta(store: &Store, base: Option<DocumentId>, target: DocumentId) -> Option<Vec<u8>> {
+    let (base, target) = (base.and_then(|it| store.list(it)), store.list(target)?);
+    Some(lanternway_codec::encode_from(base.as_deref(), &target))
+}
+
+fn packed(mut reply: Response<Bytes>) -> Response<Bytes> {
+    if let Some(again) = Again::packed(reply.body()) {
+        reply.extensions_mut().insert(again);
+    }
+    reply
+}
+
+fn csv(table: Result<(Vec<u8>, Again), Refusal>) -> Response<Bytes> {
     match table {
-        Ok(table) => reply(StatusCode::OK, "text/csv; charset=utf-8", table),
+        Ok((table, again)) => {
+            let mut reply = reply(StatusCode::OK, "text/csv; charset=utf-8", table);
+            reply.extensions_mut().insert(again);
+            reply
+        }
         Err((status, cause)) => text_reply(status, cause),
     }
 }

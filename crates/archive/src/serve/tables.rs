@@ -5,10 +5,11 @@ use std::ops::RangeInclusive;
 use http::StatusCode;
 use lanternway_format::{Document, Fingerprint, Flags, Period, PublicKey, Schedule, Timestamp};
 
+use super::again::Again;
 use super::queries::{Refusal, ensure_known, find, onward, unavailable, unheard};
 use crate::Query;
 use crate::follow::{Shared, Want};
-use crate::index::{Row, parameters};
+use crate::index::{Row, Totals, parameters};
 
 /// Over eleven years of hourly lists, in about 15 MB.
 const MAX_ROWS: usize = 100_000;
@@ -17,7 +18,7 @@ const MAX_ROWS: usize = 100_000;
 const FORMULA_SIGNS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
 /// A row for each period's list, and the number of periods among them whose lists the archive may lack, and can't get.
-pub fn totals(shared: &Shared, query: &str) -> Result<(Vec<u8>, u64), Refusal> {
+pub fn totals(shared: &Shared, query: &str) -> Result<(Vec<u8>, Again, u64), Refusal> {
     let schedule = shared.store.network().schedule();
     let (mut from, mut until) = (Period(0), Period(u64::MAX));
     let set = |name: &str, value: &str| {
@@ -57,21 +58,30 @@ pub fn totals(shared: &Shared, query: &str) -> Result<(Vec<u8>, u64), Refusal> {
         let cause = format!("a table has at most {MAX_ROWS} lists, so narrow `from` and `until`");
         return Err(bad_request(cause));
     }
+    let shown = from..=found.rows.last().map_or(until, |(last, _)| *last);
+    let again = Again::by(move |shared| {
+        let found = shared.index.totals(shown.clone(), MAX_ROWS).ok()?;
+        Some(write_totals(shared.store.network().schedule(), found.rows))
+    });
+    Ok((write_totals(schedule, found.rows), again, missing))
+}
+
+fn write_totals(schedule: &Schedule, rows: Vec<(Period, Totals)>) -> Vec<u8> {
     let groups = ["relays", "ipv6"].into_iter().chain(Flags::NAMES);
     let sums = groups.flat_map(|it| [it.to_lowercase(), it.to_lowercase() + "_weight"]);
     let head = ["period", "time", "caches"].map(String::from);
-    let rows = found.rows.into_iter().map(|(period, totals)| {
+    let rows = rows.into_iter().map(|(period, totals)| {
         let sums = [totals.relays, totals.ipv6].into_iter().chain(totals.flags);
         let time = schedule.valid_after(period).to_string();
         let first = [period.to_string(), time, totals.caches.to_string()];
         let sums = sums.flat_map(|it| [it.count.to_string(), it.weight.to_string()]);
         first.into_iter().chain(sums)
     });
-    Ok((csv(head.into_iter().chain(sums), rows), missing))
+    csv(head.into_iter().chain(sums), rows)
 }
 
 /// A row for each relay that matches, in the list that was in use at some time.
-pub fn relays(shared: &Shared, query: &str) -> Result<Vec<u8>, Refusal> {
+pub fn relays(shared: &Shared, query: &str) -> Result<(Vec<u8>, Again), Refusal> {
     let store = &shared.store;
     let (schedule, mut at, mut filter) = (store.network().schedule(), None, Query::default());
     let set = |name: &str, value: &str| match name {
@@ -82,6 +92,12 @@ pub fn relays(shared: &Shared, query: &str) -> Result<Vec<u8>, Refusal> {
     parameters(query, set).map_err(bad_request)?;
     let list = list_in_use(shared, at)?;
     let filter = filter.for_list(&list, |relay| last_family(shared, relay))?;
+    let (table, id) = (write_relays(&list, &filter), list.id());
+    let again = Again::by(move |shared| Some(write_relays(&shared.store.list(id)?, &filter)));
+    Ok((table, again))
+}
+
+fn write_relays(list: &Document, filter: &Query) -> Vec<u8> {
     let rows = list.body().relays().filter_map(|entry| {
         let row = Some(Row::of(entry, list.period())).filter(|row| filter.matches(row))?;
         let address = |is_ipv6| row.addresses().find(|it| it.is_ipv6() == is_ipv6);
@@ -99,7 +115,7 @@ pub fn relays(shared: &Shared, query: &str) -> Result<Vec<u8>, Refusal> {
         ])
     });
     let head = "period id nickname ipv4 ipv6 flags weight version family contact";
-    Ok(csv(head.split(' ').map(String::from), rows))
+    csv(head.split(' ').map(String::from), rows)
 }
 
 /// Refuses while these periods, of which the archive shows no list, may yet turn out to have one.

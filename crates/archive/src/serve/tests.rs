@@ -1,5 +1,8 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use lanternway_format::testing::{self, TestNetwork};
+use lanternway_format::{Document, Period, Timestamp};
+use tempfile::TempDir;
 use tokio::time::Instant;
 
 use super::parts::PART_BYTES;
@@ -96,24 +99,83 @@ async fn a_slow_reader_among_them_gets_its_whole_reply() {
     assert_eq!(scene.made.load(Relaxed), 3 * 32 + 3);
 }
 
-/// A table that changes whenever it is made is read slowly, beside unread replies to these ranges.
-async fn assert_table_outlasts(ranges: impl IntoIterator<Item = u8>) {
+#[tokio::test(start_paused = true)]
+async fn one_range_that_reads_no_replies_breaks_off_no_table() {
     let scene = Scene::default();
     let table = |made| vec![made as u8; PART_BYTES + 1];
     let slow = scene.ask(0, Cost::Download, table).await;
-    let _unread = scene.unread(ranges).await;
+    let _unread = scene.unread([1; 40]).await;
     assert!(read(slow).await.is_ok(), "it is broken off");
 }
 
-#[tokio::test(start_paused = true)]
-async fn one_range_that_reads_no_replies_breaks_off_no_table() {
-    assert_table_outlasts([1; 40]).await;
+/// A real archive of a network that has ended.
+struct Lists {
+    net: TestNetwork,
+    shared: Arc<Shared>,
+    newest: Option<Document>,
+    _folder: TempDir,
+}
+
+impl Lists {
+    fn new() -> Self {
+        let net = TestNetwork::new(Timestamp::from_secs(1_700_000_000), Duration::from_hours(1));
+        let _folder = TempDir::new().unwrap();
+        let shared = Shared::open(_folder.path(), net.network.clone(), Vec::new()).unwrap();
+        let sources = shared.progress().sources();
+        (sources.iter()).for_each(|it| shared.progress().news.note(it, None));
+        Self {
+            net,
+            shared: shared.into(),
+            newest: None,
+            _folder,
+        }
+    }
+
+    /// Each changes every relay's weight.
+    fn add(&mut self, lists: usize, relays: u32) {
+        let mut entries = Vec::from_iter((0..relays).map(testing::entry));
+        for _ in 0..lists {
+            let parent = self.newest.take();
+            let period = parent.as_ref().map_or(Period(1), |it| it.period().next());
+            (entries.iter_mut()).for_each(|it| it.weight = period.0 as u32);
+            let list = (self.net).sign(self.net.body(period, parent.as_ref(), entries.clone()));
+            self.shared.store.add(self.newest.insert(list)).unwrap();
+        }
+        while self.shared.index.advance().unwrap() {}
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is broken off")]
 async fn many_ranges_that_read_no_replies_break_off_no_table() {
-    assert_table_outlasts(1..=40).await;
+    for (path, count, relays) in [
+        ("/v1/relays.csv", 1, 11_000),
+        ("/v1/relays?limit=500&history=40", 20, 500),
+    ] {
+        let (scene, mut lists, uri) = (Scene::default(), Lists::new(), path.parse().unwrap());
+        lists.add(count, relays);
+        let (shared, asker) = (lists.shared.clone(), [127, 0, 0, 1].into());
+        let get = || scene.service.clone().get(shared.clone(), &uri, asker);
+        let (whole, slow) = (read(get().await).await.unwrap(), get().await);
+        assert!(whole.len() > PART_BYTES, "{path}");
+        let _unread = scene.unread(1..=40).await;
+        lists.add(1, relays);
+        assert!(read(slow).await.expect("it is broken off") == whole);
+        assert!(read(get().await).await.unwrap() != whole);
+    }
+}
+
+#[test]
+fn totals_and_the_newest_list_are_made_again_as_they_were() {
+    let mut lists = Lists::new();
+    lists.add(2, 3);
+    for path in ["/v1/totals.csv", "/v1/next/0", "/v1/next/1"] {
+        let route = Route::of(&path.parse().unwrap()).unwrap();
+        let work = again::repeatable(lists.shared.clone(), move |it| route.answer(it));
+        let first = work.clone()();
+        assert_eq!(first.status(), StatusCode::OK);
+        lists.add(1, 3);
+        assert_eq!(work().body(), first.body(), "{path}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -64,6 +64,10 @@ impl Scene {
     }
 }
 
+fn relays(shared: &Shared, query: &str) -> Result<Vec<u8>, Refusal> {
+    Ok(super::relays(shared, query)?.0)
+}
+
 fn column(table: &Result<Vec<u8>, Refusal>, name: &str) -> Vec<String> {
     let mut reader = csv::Reader::from_reader(&table.as_ref().unwrap()[..]);
     let place = reader
@@ -122,7 +126,7 @@ fn totals_are_refused_while_some_lists_are_not_indexed() {
     let scene = Scene::new();
     scene.add(1..=70, None);
     assert!(scene.shared.index.advance().unwrap());
-    let refused = totals(&scene.shared, "");
+    let refused = totals(&scene.shared, "").map(drop);
     assert_eq!(refused.unwrap_err().0, StatusCode::SERVICE_UNAVAILABLE);
 }
 
