@@ -37,4 +37,15 @@ Each copy makes the next votes late, which then need copies too. So a slow link 
 
 **Test.** `a_liar_costs_a_new_archive_on_a_slow_link_not_even_the_oldest_votes`.
 
-**What is left.** Each liar that keeps pace can cost one list's votes (`a_liar_that_keeps_pace_costs_a_new_archive_not_even_the_oldest_votes`). Votes can be checked only once they are whole. Signed digests of their parts would unmask such a liar within seconds, but need a new format.
+**What is left.** Each liar that keeps pace can cost one list's votes (`a_liar_that_keeps_pace_costs_a_new_archive_not_even_the_oldest_votes`). We had thought that signed digests of the votes' parts would unmask it. They wouldn't, since it can send true bytes at an honest pace, and stop before the last. If the votes expire before any download can end, only requests that began earlier count, and two of those may go to liars. So every sure rule begins three copies.
+
+Copies that are made only for the first lists can't feed on themselves, so that was built too. Each cell has how many of the first 120 lists' votes were lost, simulated at loads of 0.4 and 0.9.
+
+| Three copies of | No liar | Two that keep pace |
+|---|---|---|
+| The oldest list's votes | 0, 1 | 1, 2 |
+| The three oldest | 0, 5 | 0, 5 |
+
+It helps on a link with much to spare, and loses votes with no liar on one without. A new archive doesn't know which it has. Two copies could be begun and left unread, but servers cut off such a reader, and its kernel would take a whole copy anyway. `--also-from` with an older archive mends the loss.
+
+Calling sources away had [a fault of its own](calls-wasted-a-full-link.md).

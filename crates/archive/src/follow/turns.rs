@@ -31,6 +31,8 @@ struct Source {
     request: Option<Request>,
     /// How long its last whole download took, or a longer one since then until its last bytes.
     took: Duration,
+    /// The first of those alone, which a liar can't lengthen by trickling for ever.
+    whole_took: Duration,
 }
 
 struct Request {
@@ -150,7 +152,15 @@ impl Turns {
         may_help: impl Fn(&Endpoint, Want, Duration) -> bool,
     ) -> bool {
         let tick = waits.tick;
-        if waits.called.is_some_and(|it| now - it < tick) {
+        // A source that is always slow does finish, and calls would waste the link on every item that it gets.
+        let is_as_usual = |(other, it): (&Endpoint, &Source)| {
+            let request = it
+                .request
+                .as_ref()
+                .filter(|request| request.want == waits.want);
+            request.is_some_and(|request| now - request.since < 2 * it.whole_took) && counts(other)
+        };
+        if waits.called.is_some_and(|it| now - it < tick) || self.0.iter().any(is_as_usual) {
             return false;
         }
         let ahead = self.others(waits.want, source, &counts);
@@ -234,6 +244,9 @@ impl Turns {
                 Some(answer) => source.took.max(answer.last - request.since),
                 None => source.took,
             };
+            if is_whole {
+                source.whole_took = source.took;
+            }
         }
     }
 

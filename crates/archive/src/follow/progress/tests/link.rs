@@ -1,4 +1,4 @@
-//! Nine sources behind one simulated link, which their replies share evenly.
+//! Nine sources behind one simulated link, which their replies share.
 
 use super::*;
 
@@ -27,7 +27,7 @@ fn delays_if_kept(
     liars: usize,
     size: impl Fn(u64) -> f64,
 ) -> Vec<Option<u32>> {
-    delays_with(Lie::Trickle, kept, end, backlog, liars, size)
+    delays_with(Lie::Trickle, 1.0, kept, end, backlog, liars, size)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -37,14 +37,17 @@ enum Lie {
     KeepPace,
 }
 
+/// The nearest source gets `skew` times as much of the link as the farthest.
 fn delays_with(
     lie: Lie,
+    skew: f64,
     kept: u32,
     end: u32,
     backlog: u32,
     liars: usize,
     size: impl Fn(u64) -> f64,
 ) -> Vec<Option<u32>> {
+    let weight = |place: usize| skew.powf((place * 4 % 9) as f64 / 8.0);
     let net = network();
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path(), net.network.clone()).unwrap();
@@ -58,8 +61,9 @@ fn delays_with(
         for step in (0..STEPS_PER_PERIOD).filter(|_| period >= backlog) {
             let now = start + PERIOD * period + STEP * step;
             let is_flowing = |it: &Download| now - it.since >= FIRST_BYTES;
-            let honest = downloads[liars..].iter().flatten();
-            let flowing = honest.filter(|it| is_flowing(it)).count() as u32;
+            let flowing =
+                (liars..sources.len()).filter(|it| downloads[*it].as_ref().is_some_and(is_flowing));
+            let weights = flowing.map(weight).sum::<f64>().max(1.0);
             for (place, (source, slot)) in sources.iter().zip(&mut downloads).enumerate() {
                 progress.follow(store.catalog());
                 let Some(download) = slot else {
@@ -94,10 +98,10 @@ fn delays_with(
                     }
                 } else {
                     if place >= liars {
-                        download.left -= 1.0 / f64::from(flowing * STEPS_PER_PERIOD);
+                        download.left -= weight(place) / (weights * f64::from(STEPS_PER_PERIOD));
                     }
                     if place >= liars || lie == Lie::KeepPace {
-                        download.bytes += 250_000 / flowing.max(1) as usize;
+                        download.bytes += (250_000.0 * weight(place) / weights) as usize;
                     }
                     if download.left > 0.0 {
                         continue;
@@ -186,6 +190,29 @@ fn a_new_archive_on_a_slow_link_gets_all_votes_that_were_still_kept_when_it_bega
     }
 }
 
+#[track_caller]
+fn assert_none_expire_on_an_uneven_link(skew: f64, load: f64) {
+    // It runs on until the slowest of those downloads have ended.
+    let kept = HISTORY_DOCUMENTS as u32;
+    let delays = delays_with(Lie::Trickle, skew, kept, 600, 168, 0, |_| load);
+    let lost = Vec::from_iter((1..=250).filter(|period| delays[period - 1].is_none()));
+    assert!(lost.is_empty(), "votes have expired: {lost:?}");
+}
+
+#[test]
+#[ignore = "long"]
+fn sources_that_are_always_slow_cost_a_new_archive_no_votes() {
+    assert_none_expire_on_an_uneven_link(10.0, 0.98);
+    assert_none_expire_on_an_uneven_link(20.0, 0.95);
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "votes have expired")]
+fn a_very_slow_source_costs_a_new_archive_no_votes_with_a_fiftieth_to_spare() {
+    assert_none_expire_on_an_uneven_link(20.0, 0.98);
+}
+
 #[test]
 #[ignore = "long"]
 fn two_liars_hardly_delay_it_on_a_link_with_a_tenth_to_spare() {
@@ -209,8 +236,14 @@ fn a_liar_costs_a_new_archive_on_a_slow_link_not_even_the_oldest_votes() {
 #[ignore = "long"]
 #[should_panic(expected = "votes have expired")]
 fn a_liar_that_keeps_pace_costs_a_new_archive_not_even_the_oldest_votes() {
-    let delays = delays_with(Lie::KeepPace, HISTORY_DOCUMENTS as u32, 190, 168, 1, |_| {
-        0.4
-    });
+    let delays = delays_with(
+        Lie::KeepPace,
+        1.0,
+        HISTORY_DOCUMENTS as u32,
+        190,
+        168,
+        1,
+        |_| 0.4,
+    );
     assert!(delays[0].is_some(), "votes have expired");
 }
