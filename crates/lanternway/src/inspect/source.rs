@@ -520,7 +520,9 @@ impl<'a> Source<'a> {
         check: impl Fn(&[u8], Period) -> anyhow::Result<Option<T>>,
     ) -> anyhow::Result<Option<T>> {
         let (link, check) = (&Link::new(HEAD_START).sparing(self.patience), &check);
+        let asked = RefCell::new(Vec::new());
         let fetch = async |server: &Endpoint| {
+            asked.borrow_mut().push((server.clone(), Instant::now()));
             let open = || open_patiently(server, http::get(path));
             let Some(mut transfer) = link.begin(Rank::Chosen, open).await? else {
                 return Ok(None);
@@ -541,17 +543,16 @@ impl<'a> Source<'a> {
         let mut order = Vec::from_iter(self.answered().cloned());
         self.demerits.borrow().sort(&mut order);
         let found = search.exhaust(order, HEAD_START).await;
+        let (winner, now) = (found.as_ref().map(|(server, _)| server), Instant::now());
+        (self.demerits.borrow_mut()).note_end(&asked.borrow(), &search.open, winner, now);
         let found = found.map(|(_, found)| found).transpose()?;
         let mut faults = Vec::new();
         for (server, error) in search.failures {
             faults.push(printable(format_args!("{server}{path}: {error:#}")));
             self.demerits.borrow_mut().note_failure(server);
         }
-        for server in search.open {
-            if found.is_none() {
-                faults.push(format!("{server}{path}: its reply didn't end"));
-            }
-            self.demerits.borrow_mut().note_overtaken(server);
+        for server in search.open.iter().filter(|_| found.is_none()) {
+            faults.push(format!("{server}{path}: its reply didn't end"));
         }
         let is_settled = faults.is_empty() || 2 * faults.len() < self.servers.len();
         ensure!(found.is_some() || is_settled, "{}", faults.join("; "));
