@@ -19,7 +19,7 @@ use crate::signals::until_stopped;
 pub const EXAMPLE: &str =
     "Example:\n  lanternway mirror --network network.toml --out /var/www/html/lists";
 
-/// `--once` gives up when no document has come for this long.
+/// `--once` gives up when no document has come for this long, and waits no longer for the history.
 const PATIENCE: Duration = Duration::from_secs(60);
 const GATE_POLL: Duration = Duration::from_millis(10);
 /// How soon a folder that was deleted is made anew.
@@ -53,7 +53,7 @@ pub async fn run(options: Options, output: &Output) -> anyhow::Result<()> {
             tracing::warn!("{error}");
         }
         match options.once {
-            true => once(folder, &archive, output).await,
+            true => once(folder, &archive, &follower, output).await,
             false => keep(folder, &archive, output).await,
         }
     };
@@ -86,9 +86,29 @@ async fn catch_up(archive: &Archive, gate: &Gate) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn once(mut folder: Folder, archive: &Archive, output: &Output) -> anyhow::Result<()> {
-    let published = archive.work(move |archive| folder.publish(archive)).await;
+async fn publish(
+    mut folder: Folder,
+    archive: &Archive,
+) -> (anyhow::Result<Option<Published>>, Folder) {
+    let work = move |archive: &Archive| (folder.publish(archive), folder);
+    archive.work(work).await
+}
+
+async fn once(
+    folder: Folder,
+    archive: &Archive,
+    follower: &Follower,
+    output: &Output,
+) -> anyhow::Result<()> {
+    // The newest list waits for no older ones. But the long deltas need those, and no later run may have time for them.
+    let held = archive.periods();
+    let (mut published, mut folder) = publish(folder, archive).await;
+    let _either = timeout(PATIENCE, follower.history()).await;
+    if archive.periods() != held {
+        (published, folder) = publish(folder, archive).await;
+    }
     archive.wait_for_writes().await;
+    drop(folder);
     let published = published?.context("the network has published no list yet")?;
     let is_usable = archive.now() <= archive.schedule().usable_until(published.period);
     anyhow::ensure!(
@@ -104,10 +124,8 @@ async fn keep(mut folder: Folder, archive: &Archive, output: &Output) -> anyhow:
     let (mut newest, mut retry) = (archive.subscribe(), Backoff::new(FIRST_RETRY, LAST_RETRY));
     loop {
         newest.mark_unchanged();
-        let result: anyhow::Result<Option<Published>>;
-        (result, folder) = archive
-            .work(move |archive| (folder.publish(archive), folder))
-            .await;
+        let result;
+        (result, folder) = publish(folder, archive).await;
         match result {
             Ok(published) => {
                 published.iter().try_for_each(|it| output.report(it, it))?;

@@ -107,6 +107,17 @@ fn a_snapshot_stays_for_24_periods_and_the_folder_is_bounded_and_repaired() {
 
 #[test]
 #[ignore = "long"]
+fn a_single_run_fetches_the_history_that_its_longest_deltas_need() {
+    let site = Site::in_period(101, HOUR);
+    publish(&site, 1..=100);
+    succeed(site.folder.path(), &format!("{MIRROR} --once"));
+    let history = site.folder.path().join("www/lists/.lanternway/history");
+    let held = lanternway_server::Archive::parents_in(&history, &site.test.network);
+    assert_eq!(held.len(), 100);
+}
+
+#[test]
+#[ignore = "long"]
 fn a_running_mirror_makes_anew_what_is_deleted_under_it() {
     for deleted in [
         "",

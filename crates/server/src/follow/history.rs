@@ -35,6 +35,12 @@ pub(super) enum Filled {
 }
 
 impl Follower {
+    /// Waits until the archive has its whole history, or the rest is not to be had soon. It must be [running](Self::run).
+    pub async fn history(&self) {
+        let mut has_asked = self.has_asked_for_history.subscribe();
+        let _never_closed = has_asked.wait_for(|it| *it).await;
+    }
+
     /// Opens the gate once caught up, and from then on fills any gap in the history.
     pub(super) async fn keep_history(&self) -> Infallible {
         let (mut newest, mut confirmed) = (self.archive.subscribe(), self.confirmed.subscribe());
@@ -86,6 +92,7 @@ impl Follower {
                     _ = self.fill(LONG_HISTORY_DOCUMENTS) => {}
                     () = lacks_it => continue,
                 }
+                self.has_asked_for_history.send_replace(true);
                 let left = self.archive.orphan(LONG_HISTORY_DOCUMENTS);
                 if std::mem::replace(&mut tried, left) != left {
                     retry.reset();

@@ -60,6 +60,8 @@ pub struct Follower {
     has_heard: watch::Sender<bool>,
     /// Set once a whole search has ended with no document on its way, whether or not anyone answered.
     has_searched: watch::Sender<bool>,
+    /// Set once it has asked for all the history that it lacked, whether or not that came.
+    has_asked_for_history: watch::Sender<bool>,
 }
 
 type Answer = Result<Option<Document>, SourceError>;
@@ -102,6 +104,7 @@ impl Follower {
             confirmed: watch::Sender::new(false),
             has_heard: watch::Sender::new(false),
             has_searched: watch::Sender::new(false),
+            has_asked_for_history: watch::Sender::new(false),
         }
     }
 
