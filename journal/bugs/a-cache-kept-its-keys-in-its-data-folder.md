@@ -16,4 +16,4 @@ Both use one check. A cache with such a configuration does not start until its k
 
 ## Test
 
-`keys_inside_the_data_folder_are_refused` in `crates/cache/tests/daemon.rs`.
+`keys_inside_the_data_folder_are_refused` in `crates/cache/tests/daemon/starting.rs`.

@@ -16,4 +16,4 @@ Flags that leave it unusable overwrite nothing, and the page reads the cache's e
 
 ## Test
 
-`a_cache_is_not_well_while_the_list_in_use_keeps_clients_away` in `crates/cache/tests/daemon.rs`.
+`a_cache_is_not_well_while_the_list_in_use_keeps_clients_away` in `crates/cache/tests/daemon/health.rs`.

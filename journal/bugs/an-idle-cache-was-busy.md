@@ -16,4 +16,4 @@ They have a counter of their own, `early`.
 
 ## Test
 
-`a_cache_with_an_old_disk_answers_no_client_until_it_has_caught_up` in `crates/cache/tests/daemon.rs`.
+`a_cache_with_an_old_disk_answers_no_client_until_it_has_caught_up` in `crates/cache/tests/daemon/following.rs`.
