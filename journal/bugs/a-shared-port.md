@@ -22,3 +22,5 @@ A tester, a model, suspected it, since [the two queues of connections](servers-w
 | `[::]` | Fails in both families, since no address is free | Binds |
 
 The packages listen at `[::]`, so this wasn't kept. It would stop only mistakes anyway: a program of the same user can end the server, or read its keys. The packages give each server a user of its own.
+
+**A third trial** was for `[::]`. After the listening had begun, I bound a socket at one mapped IPv4 address, so that the kernel would skip its search only for that address, and then cleared the listeners' options. The later program bound at all four addresses that I tried, also with separate listeners for the two families.

@@ -365,6 +365,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it keeps them all")]
+    fn a_stranger_who_asks_for_every_delta_does_not_have_them_all_kept() {
+        let (mut replies, target) = (Replies::default(), Period(170));
+        let delta = Finished::new(target, vec![0; 3 << 20].into());
+        for base in 2..170 {
+            let form = Form::DeltaFrom(Period(base));
+            let _waiting = replies.request(Item { target, form });
+            if let Some(item) = replies.next_to_build() {
+                replies.finish(item, Some(delta.clone()));
+            }
+        }
+        let most = AHEAD_BYTES + delta.bytes.len();
+        assert!(replies.bytes_of(|_| true) <= most, "it keeps them all");
+    }
+
+    #[test]
     fn once_a_documents_replies_are_large_only_those_asked_for_are_built() {
         let [large, unasked, asked, of_next] =
             [(9, 8), (9, 7), (9, 6), (10, 1)].map(|(target, base)| Item {

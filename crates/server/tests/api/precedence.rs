@@ -332,6 +332,12 @@ async fn a_cache_behind_a_proxy_passes_its_test_downloads_though_strangers_claim
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a test download failed")]
+async fn it_passes_those_of_an_authority_that_shows_no_pass_too() {
+    passes_tests_behind_a_proxy_beside(|_| test_download(), |_| test_download()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn strangers_cost_a_cache_no_test_download_if_its_proxy_says_who_asks() {
     fn forwarded(hosts: &str) -> Request<Bytes> {
         let mut request = test_download();

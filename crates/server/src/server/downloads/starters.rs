@@ -138,3 +138,21 @@ fn is_at(party: Party, address: &SocketAddr) -> bool {
         Party::Unproved => false,
     }
 }
+
+#[test]
+#[should_panic(expected = "it is referred to them")]
+fn strangers_in_eight_ranges_leave_a_place_for_an_empty_cache() {
+    let party = |range| Party::Client([10, range, 0, 1].into());
+    let places = Vec::from_iter((1..=8).map(|range| Place {
+        party: party(range),
+        address: None,
+        period: Period(1),
+        since: Instant::now(),
+        reply: Weak::new(),
+    }));
+    assert!(!fill(&places[1..], MAX_PLACES, party(0)));
+    assert!(
+        !fill(&places, MAX_PLACES, party(0)),
+        "it is referred to them"
+    );
+}
