@@ -370,7 +370,7 @@ pub(crate) fn without_signature(descriptor: &Bytes) -> Bytes {
 }
 
 /// The part of a slot that has this digest. It may also have the relay's signature, for one that may lack that.
-fn covered_part(slot: &Bytes, digest: Digest) -> Result<Bytes, CertificateError> {
+pub(crate) fn covered_part(slot: &Bytes, digest: Digest) -> Result<Bytes, CertificateError> {
     let mut parts = [slot.clone(), without_signature(slot)].into_iter();
     (parts.find(|part| Digest::of(part) == digest)).ok_or(CertificateError::Shape)
 }

@@ -7,12 +7,16 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lanternway_format::{Digest, Height, PublicKey, SignedDescriptor, binary};
+use lanternway_format::{
+    Digest, Height, PublicKey, SignedDescriptor,
+    binary::{self, BinaryError},
+};
 use lanternway_merge::is_expired;
 
 use super::Holdings;
 use crate::{
     Certified, Stored,
+    certified::covered_part,
     context::Context,
     effects::Effects,
     message::Certificate,
@@ -33,7 +37,9 @@ impl Signatures {
     pub fn restore(stored: &Stored) -> Result<Self, StartError> {
         let read = |(record, sealed): (Record, &Bytes)| {
             let (digest, height, signed): (Digest, Height, Bytes) =
-                binary::open(sealed).map_err(|cause| record.unreadable(cause))?;
+                binary::open(sealed).map_err(|cause| record.clone().unreadable(cause))?;
+            // It takes the place of a descriptor in certificates, which are not checked again.
+            covered_part(&signed, digest).map_err(|_| record.unreadable(BinaryError::Content))?;
             Ok((digest, (height, end_of(sealed, signed.len()))))
         };
         Ok(Self {

@@ -108,6 +108,20 @@ fn what_is_accepted_is_stored_with_its_signature_and_forgotten_with_its_certific
 }
 
 #[test]
+fn a_stored_descriptor_that_lacks_its_digest_is_named_at_the_start() {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    let upload = new_key(&rig, 1, 2);
+    assert!(rig.accepts(&upload));
+    let name = (Disk, format!("signature-{}", upload.digest()));
+    let mut damaged = rig.stored[&name].to_vec();
+    let first_byte = damaged.len() - upload.bytes().len();
+    damaged[first_byte + 10] ^= 1;
+    rig.stored.insert(name.clone(), damaged.into());
+    let refusal = rig.start_as(rig.signer.clone()).unwrap_err();
+    assert!(refusal.to_string().contains(&name.1), "{refusal}");
+}
+
+#[test]
 fn a_key_is_retired_by_a_stamp_and_not_by_an_acceptance() {
     let mut rig = Rig::with(|body| list(body, [1]));
     let retirement = with_standing(&rig, 1, Standing::Retired);
