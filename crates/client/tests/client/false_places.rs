@@ -71,7 +71,7 @@ fn offers_and_refusals_in_turn_add_two_faults_in_all() {
         let (wait, round_trip) = (30 * SECOND, SECOND / 10);
         let refusal = Event::Answer(Answer::Busy(Vec::new()));
         for event in [Event::Offered { wait, round_trip }, refusal] {
-            download.handle_event(round_trip, id, event, &mut Comparer(0));
+            download.handle_event(round_trip, id, event, &mut Comparer(&[0]));
         }
     }
     assert_eq!(download.finish().faults.len(), 2);

@@ -154,7 +154,7 @@ fn only_the_answer_that_describes_an_update_tells_the_time() {
     let (sealed, told) = (next_request(&mut download), UNIX_EPOCH + SECOND);
     download.handle_server_time(sealed, told, Instant::now());
     let outline = Answer::Outline(Outline::of(WANTED, &update(0, WANTED)));
-    download.handle_event(SECOND, sealed, Event::Answer(outline), &mut Comparer(0));
+    download.handle_event(SECOND, sealed, Event::Answer(outline), &mut Comparer(&[0]));
     download.handle_timeout(SECOND);
     // The snapshot itself comes in plain text, where the path can write any date.
     let plain = next_request(&mut download);

@@ -185,7 +185,7 @@ fn ranges_asked_for(
                 continue;
             }
         };
-        let mut tell = |event| download.handle_event(now, id, event, &mut sim::Comparer(0));
+        let mut tell = |event| download.handle_event(now, id, event, &mut sim::Comparer(&[0]));
         match range {
             _ if is_authority(&servers[&id]) => tell(Event::Failed(Offence::Status(500))),
             _ if servers[&id] != first => tell(Event::Answer(Answer::Unchanged(None))),

@@ -207,7 +207,10 @@ impl Net {
                 wire.perform(action);
             }
             if let Some((id, event)) = wire.next_event(timeout) {
-                download.handle_event(wire.now, id, event, &mut Comparer(held.unwrap_or(0)));
+                // Only at a server without a known key may a snapshot stand in for a delta.
+                let bases = [held.unwrap_or(0), 0];
+                let bases = if self.keyed { &bases[..1] } else { &bases };
+                download.handle_event(wire.now, id, event, &mut Comparer(bases));
             } else {
                 download.handle_timeout(wire.now + self.lag);
             }
@@ -264,13 +267,13 @@ pub fn update(held: u64, period: u64) -> Bytes {
         .collect()
 }
 
-/// Accepts the deltas from this period, and snapshots.
-pub struct Comparer(pub u64);
+/// Accepts the updates from these periods. A snapshot is from period 0.
+pub struct Comparer<'a>(pub &'a [u64]);
 
-impl Receiver for Comparer {
+impl Receiver for Comparer<'_> {
     fn check(&mut self, bytes: &Bytes, _: usize) -> Result<Period, Rejection> {
         let period = u16::from_be_bytes(*bytes.first_chunk().ok_or("empty")?).into();
-        let is_true = *bytes == update(self.0, period) || *bytes == update(0, period);
+        let is_true = self.0.iter().any(|base| *bytes == update(*base, period));
         is_true
             .then_some(Period(period))
             .ok_or("wrong bytes".into())
