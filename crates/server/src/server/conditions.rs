@@ -40,13 +40,14 @@ pub(super) fn select(request: &Parts, etag: &HeaderValue, total_bytes: usize) ->
 }
 
 /// Reads a list of entity tags. One with a blank inside matches nothing, and is left out because
-/// the library asserts that there is none.
+/// the library asserts that there is none. So is one with an open quote, which would take in the blank after it.
 fn tag_list<H: Header>(headers: &HeaderMap) -> Option<H> {
     headers.get(H::name())?;
     let tags: Vec<_> = (headers.get_all(H::name()).iter())
         .flat_map(|line| line.as_bytes().split(|byte| *byte == b','))
         .map(<[u8]>::trim_ascii)
         .filter(|tag| !tag.iter().any(u8::is_ascii_whitespace))
+        .filter(|tag| tag.iter().filter(|byte| **byte == b'"').count() % 2 == 0)
         .filter_map(|tag| HeaderValue::from_bytes(tag).ok())
         .collect();
     H::decode(&mut tags.iter()).ok()

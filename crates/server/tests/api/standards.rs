@@ -51,6 +51,7 @@ async fn preconditions_are_judged_before_the_range() {
         ("if-none-match", "*", 304),
         ("if-none-match", "\"other\"", 206),
         ("if-none-match", "\"a b\"", 206),
+        ("if-none-match", "\", \"a\"", 206),
         ("if-match", "\"a\tb\"", 412),
         ("if-match", &list, 206),
         ("if-match", "*", 206),
