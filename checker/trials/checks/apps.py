@@ -84,14 +84,18 @@ def check_guards(record: Record, lists: Lists) -> Finding:
         relay for relay in record.nodes(Section) if len({it.address for it in record.all(Section, relay)}) == 1
     }
     for node in record.nodes(View):
+        # Those that a damaged file has lost can come back from another, once key proofs go on or off.
+        lost: set[str] = set()
         for before, after in pairwise(it for it in record.all(View, node) if it.guards):
             old, new = lists.listing(before.file), lists.listing(after.file)
             faults = record.faults(before.began_ms - REACTION_MS, after.ended_ms, node)
-            if not old or not new or any(it.kind in LOSSES for it in faults):
+            if has_lost := any(it.kind in LOSSES for it in faults):
+                lost.update(before.guards)
+            if not old or not new or has_lost:
                 continue
             finding.count("new lists", old is not new)
             pair = [it.usable.get(view.guards[0]) for it in (old, new) for view in (before, after)]
-            if before.guards[0] != after.guards[0] and all(
+            if after.guards[0] not in (before.guards[0], *lost) and all(
                 it and it.id in unmoved and is_guard(it) for it in pair
             ):
                 finding.violate(
