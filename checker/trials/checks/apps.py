@@ -40,9 +40,8 @@ def check_paths(record: Record, lists: Lists) -> list[Finding]:
         wishes.count("paths with wishes", has_wishes)
         if flaw := path_flaw(listing, circuit):
             paths.violate(f"{flaw}: {circuit}")
-        if any(
-            is_named(hop, it) for hop, own in zip(circuit.hops, circuit.excluded, strict=True) for it in own
-        ):
+        wished = zip(circuit.hops, circuit.excluded, strict=True)
+        if any(is_named(hop, it) for hop, own in wished for it in own):
             wishes.violate(f"a hop is excluded: {circuit}")
     return [paths, wishes]
 
@@ -95,9 +94,8 @@ def check_guards(record: Record, lists: Lists) -> Finding:
                 continue
             finding.count("new lists", old is not new)
             pair = [it.usable.get(view.guards[0]) for it in (old, new) for view in (before, after)]
-            if after.guards[0] not in (before.guards[0], *lost) and all(
-                it and it.id in unmoved and is_guard(it) for it in pair
-            ):
+            are_fit = all(it and it.id in unmoved and is_guard(it) for it in pair)
+            if are_fit and after.guards[0] not in (before.guards[0], *lost):
                 finding.violate(
                     f"{node} at {after.ended_ms} went from guards {before.guards} to {after.guards}"
                 )
@@ -106,10 +104,8 @@ def check_guards(record: Record, lists: Lists) -> Finding:
 
 def check_proofs(record: Record, lists: Lists) -> Finding:
     """A hop's keys are its listed ones, and with key proofs only its own agent's proof gives them."""
-    finding, hosts = (
-        Finding("key-proofs", needs="true proofs"),
-        {it.node: it.host for it in record.all(Section)},
-    )
+    finding = Finding("key-proofs", needs="true proofs")
+    hosts = {it.node: it.host for it in record.all(Section)}
     proving = {digest for digest, it in lists.listings.items() if proves_keys(it.body)}
     for shake in record.all(Handshake):
         listing = lists.listings.get(shake.digest)

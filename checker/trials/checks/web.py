@@ -36,7 +36,7 @@ def check_health(record: Record, lists: Lists) -> Finding:
         )
         is_well = is_quiet(record, began_ms, ended_ms, node, periods_before=RECOVERY_PERIODS)
         is_current = lists.due(began_ms) == record.network.period_at(ended_ms)
-        if not has_list if request.status == 200 else is_well and is_current:
+        if (not has_list) if request.status == 200 else (is_well and is_current):
             finding.violate(f"{node} at {ended_ms} gave {request.status}: {record.text(request.file)[:200]!r}")
     return finding
 

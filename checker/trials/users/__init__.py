@@ -22,6 +22,14 @@ from .operators import Voters
 PERIOD_S, LEAD_S = 6, 12
 FALLBACKS, CACHES, COMMANDING_RELAYS = 3, 5, 8
 FIRST_GROUP = 5000
+USERS = [
+    hosts.retire_keys,
+    auditors.audit,
+    auditors.offer_files,
+    auditors.back_up,
+    requests.ask_servers,
+    requests.ask_archive,
+]
 ARCHIVE = "127.0.0.1:8040"
 DOWNTIMES = ["kill", "restart", "pause", "cut"]
 DISKS = ["empty-disk", "old-disk", "damage"]
@@ -51,11 +59,7 @@ def play(stage: Stage) -> None:
         *clients.load(stage),
         voters.vote,
         voters.renew_keys,
-        *(
-            partial(it, stage)
-            for it in (hosts.retire_keys, auditors.audit, auditors.offer_files, auditors.back_up)
-        ),
-        *(partial(it, stage) for it in (requests.ask_servers, requests.ask_archive)),
+        *(partial(it, stage) for it in USERS),
     )
     nemesis, lot = Nemesis(stage, pace), stage.lot("disks")
     nemesis.play(

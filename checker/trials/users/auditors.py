@@ -73,10 +73,8 @@ def offer_files(stage: Stage) -> None:
         if not (document := any_list(stage, lot, 8)):
             continue
         lines = document.text.splitlines(keepends=True)
-        body, signatures = (
-            lines[: -len(document.values("signature"))],
-            lines[-len(document.values("signature")) :],
-        )
+        count = len(document.values("signature"))
+        body, signatures = lines[:-count], lines[-count:]
         variants = [
             lines,
             body + sorted(lot.sample(signatures, network.quorum)),

@@ -35,7 +35,7 @@ def write_whole(path: Path, text: str) -> None:
     draft.replace(path)
 
 
-def make_identities(stage: Stage, *folders: Path) -> list[str]:
+def make_identities(*folders: Path) -> list[str]:
     return [it["id"] for it in json.loads(succeed("relay-keys", "init", "--json", *folders))["relays"]]
 
 
@@ -44,7 +44,7 @@ class RelayHost:
         self.name, self._stage, self._lot = f"host{number}", stage, stage.lot(f"host {number}")
         self.file, self.data_dir = Path(self.name, "relays.toml"), Path(self.name, "data")
         numbers = range(number, HOSTS * (FOUNDERS_ON_A_HOST + LATECOMERS), HOSTS)
-        ids = make_identities(stage, *(Path(self.name, "keys", f"r{it}") for it in numbers))
+        ids = make_identities(*(Path(self.name, "keys", f"r{it}") for it in numbers))
         self._numbers = dict(zip(ids, numbers, strict=True))
         self._sections: dict[str, Section] = {}
         self._edited, self._latecomers = ids[:EDITED], ids[FOUNDERS_ON_A_HOST:]
@@ -116,7 +116,7 @@ def retire_keys(stage: Stage) -> None:
     """Each key uploads, is retired from an empty folder, and then tries to return."""
     for number in itertools.takewhile(lambda _: not stage.is_over(), itertools.count()):
         home = Path(f"retired/{number}")
-        (relay,) = make_identities(stage, home / "keys")
+        (relay,) = make_identities(home / "keys")
         words = ["relay", "--identity-key", home / "keys/identity.key", "--timeout", "6s", "--dir"]
         upload = [*words, home / "first", "--once", "--listen", f"127.202.{number}.1:7000"]
         stage.note(relay, "upload", upload)
