@@ -19,7 +19,7 @@ struct Replies {
 impl Folder for Replies {
     type Error = ();
 
-    async fn open(&mut self, _path: &str, _from_byte: usize) -> Result<Head, ()> {
+    async fn open(&mut self, _path: &str, _: usize, _: Option<usize>) -> Result<Head, ()> {
         self.requests += 1;
         self.body = self.coming.next().ok_or(())?;
         let status = if self.body.is_some() { 200 } else { 404 };

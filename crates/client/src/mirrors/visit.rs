@@ -249,12 +249,21 @@ impl<'a> Reader<'a> {
 impl Folder for Reader<'_> {
     type Error = Offence;
 
-    async fn open(&mut self, path: &str, from_byte: usize) -> Result<Head, Offence> {
-        self.visit.open(path, from_byte).await
+    async fn open(
+        &mut self,
+        path: &str,
+        from_byte: usize,
+        last_byte: Option<usize>,
+    ) -> Result<Head, Offence> {
+        self.visit.open(path, from_byte, last_byte).await
     }
 
     async fn read(&mut self, into: &mut Vec<u8>) -> Result<bool, Offence> {
         self.visit.read(into).await
+    }
+
+    fn may_be_cut(&self, offence: &Offence) -> bool {
+        self.visit.may_be_cut(offence)
     }
 
     fn hang_up(&mut self) {

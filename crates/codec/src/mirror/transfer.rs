@@ -10,6 +10,14 @@ use super::{Error, Flaw};
 const KEPT_PARTS: usize = 8;
 /// A reply that breaks off is asked for again if it brought this much. That bounds the requests for a file.
 const LEAST_PROGRESS_BYTES: usize = 4 << 10;
+/// After each reply that was cut before that, the next of these is the most that a request asks for, and each request has
+/// a connection of its own. The cut may have come early because the connection had carried other files. Or no record of
+/// TLS fits before it, and only a short reply has short records.
+const AFTER_CUTS: [Option<usize>; 3] = [
+    None,
+    Some(2 * LEAST_PROGRESS_BYTES),
+    Some(LEAST_PROGRESS_BYTES),
+];
 /// How often a missing snapshot is asked for. Of several hosts under one name, only the recipe's may have it.
 const SNAPSHOT_TRIES: usize = 6;
 
@@ -19,11 +27,22 @@ pub trait Folder {
     /// Why a request failed.
     type Error;
 
-    /// Asks for the file at `path` under the mirror's prefix, from this byte on. It ends any earlier reply.
-    async fn open(&mut self, path: &str, from_byte: usize) -> Result<Head, Self::Error>;
+    /// Asks for the file at `path` under the mirror's prefix, from this byte on, and up to and with the last if there is
+    /// one. It ends any earlier reply.
+    async fn open(
+        &mut self,
+        path: &str,
+        from_byte: usize,
+        last_byte: Option<usize>,
+    ) -> Result<Head, Self::Error>;
 
     /// Adds the reply's next bytes to `into`. Returns `false` at its end.
     async fn read(&mut self, into: &mut Vec<u8>) -> Result<bool, Self::Error>;
+
+    /// Whether this failure may be the path's cutting a connection to a mirror that works.
+    fn may_be_cut(&self, _error: &Self::Error) -> bool {
+        false
+    }
 
     /// Closes the connection. That comes before deltas are applied, since their time would tell their number.
     fn hang_up(&mut self) {}
@@ -71,6 +90,17 @@ pub(super) struct Visit<'a, F> {
     nonce: u32,
     /// The snapshots that were damaged even past the proxies. None is fetched a third time.
     damaged: Vec<Digest>,
+    /// How many replies were cut before they had brought enough.
+    early_cuts: usize,
+}
+
+/// How long a file must have grown by a reply.
+#[derive(Clone, Copy)]
+struct Marks {
+    /// For the reply to be resumed, if it breaks off.
+    enough: usize,
+    /// For more to follow, if it is one piece of the file.
+    full: Option<usize>,
 }
 
 /// Whose reply will do.
@@ -89,6 +119,7 @@ impl<'a, F: Folder> Visit<'a, F> {
             head: None,
             nonce,
             damaged: Vec::new(),
+            early_cuts: 0,
         }
     }
 
@@ -96,17 +127,18 @@ impl<'a, F: Folder> Visit<'a, F> {
     pub async fn get(&mut self, path: &str, route: Route) -> Result<Vec<u8>, Error<F::Error>> {
         let (mut bytes, mut is_first) = (Vec::new(), true);
         loop {
-            let enough = (self.open_rest(path, route, &mut bytes, &mut is_first)).await?;
-            loop {
+            let marks = (self.open_rest(path, route, &mut bytes, &mut is_first)).await?;
+            let end = loop {
                 match self.folder.read(&mut bytes).await {
                     _ if bytes.len() > MAX_PART_BYTES => {
                         return Err(Flaw::TooLarge(MAX_PART_BYTES).at(path));
                     }
                     Ok(true) => {}
-                    Ok(false) => return Ok(bytes),
-                    Err(_) if bytes.len() >= enough => break,
-                    Err(error) => return Err(Error::Folder(error)),
+                    end => break end.map(drop),
                 }
+            };
+            if self.is_whole(end, marks, &mut bytes)? {
+                return Ok(bytes);
             }
         }
     }
@@ -147,34 +179,72 @@ impl<'a, F: Folder> Visit<'a, F> {
         let mut is_first = true;
         while bytes.len() < snapshot.length {
             let path = snapshot.path();
-            let enough = (self.open_rest(&path, route, &mut bytes, &mut is_first)).await?;
-            match self.read_rest(snapshot, &mut bytes).await {
-                Ok(()) => break,
-                Err(_) if bytes.len() >= enough => {}
-                Err(error) => return Err(Error::Folder(error)),
+            let marks = (self.open_rest(&path, route, &mut bytes, &mut is_first)).await?;
+            let end = self.read_rest(snapshot, &mut bytes).await;
+            if self.is_whole(end, marks, &mut bytes)? {
+                break;
             }
         }
         self.folder.keep(snapshot.name(), &[]);
         Ok(bytes)
     }
 
-    /// Asks for what follows `bytes`. Returns how long they must have grown for a broken reply to be resumed.
+    /// Takes the end of a reply. Returns `false` if the rest is to be asked for.
+    fn is_whole(
+        &mut self,
+        end: Result<(), F::Error>,
+        marks: Marks,
+        bytes: &mut Vec<u8>,
+    ) -> Result<bool, Error<F::Error>> {
+        match end {
+            // Its last byte is asked for again, so that no range starts past the file's end.
+            Ok(()) if marks.full == Some(bytes.len()) => drop(bytes.pop()),
+            Ok(()) => return Ok(true),
+            // Its connection may be silent, and not closed.
+            Err(_) if bytes.len() >= marks.enough => self.folder.hang_up(),
+            Err(error) => self.handle_early_end(error)?,
+        }
+        Ok(false)
+    }
+
+    /// Passes the error on, unless another way of asking is left that may get past it.
+    fn handle_early_end(&mut self, error: F::Error) -> Result<(), Error<F::Error>> {
+        if self.early_cuts == AFTER_CUTS.len() || !self.folder.may_be_cut(&error) {
+            return Err(Error::Folder(error));
+        }
+        self.early_cuts += 1;
+        Ok(())
+    }
+
+    /// Asks for what follows `bytes`.
     async fn open_rest(
         &mut self,
         path: &str,
         route: Route,
         bytes: &mut Vec<u8>,
         is_first: &mut bool,
-    ) -> Result<usize, Error<F::Error>> {
-        let is_range = self.open(path, route, bytes.len()).await?;
+    ) -> Result<Marks, Error<F::Error>> {
+        let (is_range, last_byte) = loop {
+            let most_bytes = AFTER_CUTS[..self.early_cuts].last().and_then(|most| {
+                self.folder.hang_up();
+                *most
+            });
+            let last_byte = most_bytes.map(|it| bytes.len() + it);
+            match self.open(path, route, bytes.len(), last_byte).await {
+                Err(Error::Folder(error)) => self.handle_early_end(error)?,
+                is_range => break (is_range?, last_byte),
+            }
+        };
         if !is_range {
             bytes.clear();
         }
         // A server that ignores ranges would start again for ever.
-        Ok(match std::mem::take(is_first) || is_range {
+        let enough = match std::mem::take(is_first) || is_range {
             true => bytes.len() + LEAST_PROGRESS_BYTES,
             false => usize::MAX,
-        })
+        };
+        let full = last_byte.filter(|_| is_range).map(|it| it + 1);
+        Ok(Marks { enough, full })
     }
 
     async fn read_rest(&mut self, snapshot: Snapshot, bytes: &mut Vec<u8>) -> Result<(), F::Error> {
@@ -197,19 +267,20 @@ impl<'a, F: Folder> Visit<'a, F> {
         path: &str,
         route: Route,
         from_byte: usize,
+        last_byte: Option<usize>,
     ) -> Result<bool, Error<F::Error>> {
         self.nonce = self.nonce.wrapping_add(1);
         let url = match route {
             Route::AnyCopy => path.into(),
             Route::PastProxies => format!("{path}?t={}", self.nonce),
         };
-        let head = self.folder.open(&url, from_byte).await;
+        let head = self.folder.open(&url, from_byte, last_byte).await;
         let head = self.head.insert(head.map_err(Error::Folder)?);
         match head.status {
             _ if head.is_page => Err(Flaw::WebPage.at(path)),
             200 => Ok(false),
             // After a 416 the digest fails, and what was kept is dropped.
-            206 | 416 if from_byte > 0 => Ok(true),
+            206 | 416 if from_byte > 0 || last_byte.is_some() => Ok(true),
             // A bucket that may not be listed answers 403 for a file that it lacks.
             status @ (403 | 404 | 410) => Err(Flaw::Missing(status).at(path)),
             status => Err(Flaw::Status(status).at(path)),

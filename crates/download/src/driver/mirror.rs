@@ -5,7 +5,7 @@ use std::time::Duration;
 use http::header::AGE;
 use lanternway_codec::mirror::{Error, Flaw, Head};
 use lanternway_format::{MirrorUrl, Timestamp};
-use lanternway_net::http::MirrorLink;
+use lanternway_net::http::{HttpError, MirrorLink};
 use lanternway_net::time::{Instant, reading, timeout_at};
 use lanternway_net::{Roots, Transport, wire};
 
@@ -44,10 +44,15 @@ impl<'a> MirrorVisit<'a> {
         }
     }
 
-    /// Asks for a file from this byte on.
-    pub async fn open(&mut self, path: &str, from_byte: usize) -> Result<Head, Offence> {
+    /// Asks for a file from this byte on, and up to any last.
+    pub async fn open(
+        &mut self,
+        path: &str,
+        from_byte: usize,
+        last_byte: Option<usize>,
+    ) -> Result<Head, Offence> {
         self.report.requests += 1;
-        let head = timeout_at(self.deadline(), self.link.get(path, from_byte)).await;
+        let head = timeout_at(self.deadline(), self.link.get(path, from_byte, last_byte)).await;
         let head = head.map_err(|_| Offence::Slow(self.began.elapsed()))??;
         let time = plain::server_time(&head.headers);
         // A second proxy may have renewed the `Date`, and the time is then too late by the `Age`.
@@ -83,6 +88,13 @@ impl<'a> MirrorVisit<'a> {
         self.report.wire_bytes += chunk.len() as u64;
         into.extend_from_slice(&chunk);
         Ok(true)
+    }
+
+    /// Whether the path may have cut the connection. Some do so in silence, but a mirror that has never been heard
+    /// is likelier to be down.
+    pub fn may_be_cut(&self, offence: &Offence) -> bool {
+        matches!(offence, Offence::Http(HttpError::Broken(_)))
+            || matches!(offence, Offence::Slow(_)) && self.link.has_heard()
     }
 
     /// Closes the connection.

@@ -20,6 +20,7 @@ pub struct MirrorLink<'a> {
     now: Timestamp,
     /// That of the last reply.
     body: Option<Body>,
+    has_heard: bool,
 }
 
 impl<'a> MirrorLink<'a> {
@@ -36,21 +37,34 @@ impl<'a> MirrorLink<'a> {
             roots,
             now,
             body: None,
+            has_heard: false,
         }
     }
 
-    /// Asks for the file at `path` under the mirror's prefix, from this byte on, and returns the reply's head.
-    pub async fn get(&mut self, path: &str, from_byte: usize) -> Result<Parts, HttpError> {
+    /// Asks for the file at `path` under the mirror's prefix, from this byte on and up to any last, and returns the
+    /// reply's head.
+    pub async fn get(
+        &mut self,
+        path: &str,
+        from_byte: usize,
+        last_byte: Option<usize>,
+    ) -> Result<Parts, HttpError> {
         let mut request = super::get(&[self.mirror.prefix(), path].concat());
-        if from_byte > 0 {
-            let range = format!("bytes={from_byte}-").try_into();
+        if from_byte > 0 || last_byte.is_some() {
+            let last = last_byte.map_or(String::new(), |it| it.to_string());
+            let range = format!("bytes={from_byte}-{last}").try_into();
             request
                 .headers_mut()
                 .insert(RANGE, range.expect("plain ASCII"));
         }
         let (head, body) = self.send(request).await?.into_parts();
-        self.body = Some(body);
+        (self.body, self.has_heard) = (Some(body), true);
         Ok(head)
+    }
+
+    /// Whether the mirror has sent anything, if only its handshake of TLS.
+    pub fn has_heard(&self) -> bool {
+        self.has_heard
     }
 
     /// The next bytes of that reply, or `None` at its end.
@@ -103,6 +117,8 @@ impl<'a> MirrorLink<'a> {
                 false => Ok(stream),
             }
         };
-        super::connection::send_first(connect.await.map_err(HttpError::Connect)?, request).await
+        let stream = connect.await.map_err(HttpError::Connect)?;
+        self.has_heard |= self.mirror.is_https();
+        super::connection::send_first(stream, request).await
     }
 }

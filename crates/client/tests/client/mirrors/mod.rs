@@ -2,6 +2,7 @@
 
 mod clock_table;
 mod clocks;
+mod cuts;
 mod faults;
 mod guesses;
 mod hiding;

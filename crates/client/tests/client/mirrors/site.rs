@@ -35,6 +35,7 @@ pub struct State {
     pub breaks_at: Option<usize>,
     /// Each connection breaks after so much of a body.
     pub breaks_after: Option<usize>,
+    pub cut: Option<Cut>,
     pub ignores_ranges: bool,
     /// How much longer than a round trip each reply takes.
     pub delay: Duration,
@@ -50,6 +51,16 @@ pub struct State {
     pub on_close: Option<Box<dyn Fn() + Send>>,
     publisher: Publisher,
     periods: Vec<Period>,
+}
+
+/// What the path does to each connection.
+#[derive(Clone, Copy, Debug)]
+pub struct Cut {
+    /// So much passes, of all its replies together.
+    pub after_bytes: usize,
+    /// A reply goes in records of this length, as with TLS, and none can be read in part.
+    pub record_bytes: usize,
+    pub is_silent: bool,
 }
 
 impl Site {
@@ -107,6 +118,7 @@ impl Site {
     async fn serve(self, stream: impl Stream) -> io::Result<()> {
         let mut stream = BufReader::new(stream);
         self.state().connections += 1;
+        let mut sent_bytes = 0;
         loop {
             let mut head = String::new();
             while !head.ends_with("\r\n\r\n") {
@@ -114,7 +126,13 @@ impl Site {
                     return Ok(());
                 }
             }
-            let (reply, is_whole) = self.state().reply(&head);
+            let (mut reply, is_whole) = self.state().reply(&head);
+            let cut = (self.state().cut).filter(|it| sent_bytes + reply.len() > it.after_bytes);
+            if let Some(cut) = cut {
+                reply
+                    .truncate((cut.after_bytes - sent_bytes) / cut.record_bytes * cut.record_bytes);
+            }
+            sent_bytes += reply.len();
             let delay = self.state().delay;
             sleep(ROUND_TRIP + delay).await;
             let time_per_kb = self.state().time_per_kb;
@@ -124,7 +142,12 @@ impl Site {
                     sleep(time_per_kb).await;
                 }
             }
-            if !is_whole {
+            if cut.is_some_and(|it| it.is_silent) {
+                return tokio::io::copy(&mut stream, &mut tokio::io::sink())
+                    .await
+                    .map(drop);
+            }
+            if !is_whole || cut.is_some() {
                 return Ok(());
             }
         }
@@ -148,6 +171,7 @@ impl State {
             .split_once("range: bytes=")
             .filter(|_| !self.ignores_ranges);
         let from = range.map_or(0, |it| it.1.split('-').next().unwrap().parse().unwrap());
+        let last = range.and_then(|it| it.1.split(['-', '\r']).nth(1)?.parse::<usize>().ok());
         self.requests.push((path.into(), from));
         let mut file = self.files.get(path).cloned();
         if let Some(remembered) = &mut self.remembered {
@@ -155,7 +179,14 @@ impl State {
         }
         let mut headers = self.headers.as_ref().map_or(String::new(), |it| it(url));
         let (status, file) = match file {
-            Some(file) => (if from > 0 { 206 } else { 200 }, file[from..].to_vec()),
+            Some(file) if range.is_some() && from >= file.len() => (416, "<html>".into()),
+            Some(file) => {
+                let end = last.map_or(file.len(), |it| file.len().min(it + 1));
+                (
+                    if range.is_some() { 206 } else { 200 },
+                    file[from..end].to_vec(),
+                )
+            }
             None => {
                 let usual = (404, "", "<html>Not found</html>");
                 let (status, more, body) = self.for_missing.unwrap_or(usual);
