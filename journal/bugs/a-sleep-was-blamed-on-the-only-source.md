@@ -7,3 +7,9 @@ A link that breaks after a checked block is replaced, since the path may be at f
 A pause alone didn't show this in virtual time, where the bytes that wait are read before the timer fires. The test also takes the link away. In the search over lies no mix got slower.
 
 An update without blocks, as from a server whose key isn't known, still gets one request.
+
+## A sleep before the first block
+
+A tester, a model, paused 12 clients for 13 s in their handshakes. The cache hung up on the idle connections, and none of them tried again. A refresh now asks the user's own servers once more if the last one failed after over 5 s, and not by silence. One that turns a client away does so at once. `an_only_server_that_hangs_up_late_is_asked_once_more` shows it.
+
+A pause after which the connection is only silent looks like a dead server, and still ends that refresh.

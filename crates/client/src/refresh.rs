@@ -26,6 +26,8 @@ use lanternway_download::{
 
 /// How often one refresh goes back to the user's own servers. An update has four parts, so it must gain one each time.
 const MAX_RESUMPTIONS: usize = 3;
+/// A server that turns a client away does so at once, and one that hangs up later has waited for it.
+const MAX_HANG_UP_DELAY: Duration = Duration::from_secs(5);
 
 /// What a refresh that left a usable list did.
 #[derive(Debug)]
@@ -71,7 +73,10 @@ impl Client {
         let present = || self.present_try();
         let (began, first) = (self.0.settings.clock.moment(), present());
         let (mut via, mut report) = self.download_from_any(first, None).await;
-        let mut tries_left = MAX_RESUMPTIONS * usize::from(self.has_broken_off(&report));
+        let mut tries_left = match self.has_broken_off(&report) {
+            true => MAX_RESUMPTIONS,
+            false => self.has_idled_out(&report, began).into(),
+        };
         while tries_left > 0 {
             let (later_via, later) = self.download_from_any(present(), None).await;
             tries_left = (tries_left - 1) * usize::from(self.has_broken_off(&later));
@@ -126,6 +131,17 @@ impl Client {
         report.outcome == Outcome::Exhausted
             && (report.wire_bytes > 0 || !report.times.is_empty())
             && report.faults.last().is_some_and(is_links)
+    }
+
+    /// Whether the user's own server may have hung up only because the client slept before it had asked.
+    fn has_idled_out(&self, report: &Report, began: Moment) -> bool {
+        let settings = &self.0.settings;
+        let servers = settings.only.as_deref().unwrap_or_default();
+        let is_hang_up =
+            |it: &Fault| servers.contains(&it.cache) && matches!(it.offence, Offence::Http(_));
+        report.outcome == Outcome::Exhausted
+            && report.faults.last().is_some_and(is_hang_up)
+            && began.instant.elapsed() + settings.clock.slept_since(began) > MAX_HANG_UP_DELAY
     }
 
     /// A download of the list in use. While an expiry is disputed it is for the next, so that many servers are heard.

@@ -336,3 +336,27 @@ async fn a_slow_first_list_is_brought_up_to_date_by_a_delta() {
     let read = refresh.report.wire_bytes as usize;
     assert!(read < snapshot.len() * 3 / 2, "{read}");
 }
+
+/// To a client that slept with its connection open, the server's hanging up comes late.
+#[tokio::test(start_paused = true)]
+async fn an_only_server_that_hangs_up_late_is_asked_once_more() {
+    for (delay_s, has_list) in [(0, false), (8, true)] {
+        let stage = Stage::new(HOUR, 10..11);
+        let (content, now) = (holding(&[&stage.list(100, &[], 0..9)]), stage.now());
+        let is_first = std::sync::atomic::AtomicBool::new(true);
+        stage.put(10, move |call| {
+            let is_first = is_first.swap(false, std::sync::atomic::Ordering::Relaxed);
+            let content = content.clone();
+            async move {
+                if is_first {
+                    tokio::time::sleep(delay_s * SECOND).await;
+                    return Ok(());
+                }
+                answer(call, 10, now, content, NO_QUEUE).await
+            }
+        });
+        let client = stage.client().only(url(10).parse().unwrap());
+        let (period, _) = refresh(&client.build().unwrap()).await;
+        assert_eq!(period.is_some(), has_list, "{delay_s} s");
+    }
+}
