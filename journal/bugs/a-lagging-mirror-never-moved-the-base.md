@@ -14,10 +14,10 @@ The test is `a_mirror_that_always_lags_moves_the_base_of_a_whole_bucket_together
 
 A client that may ask other sources, reaches only the lagging mirror, and sleeps through that first period, still keeps its base.
 
-That costs it at most a snapshot at each waking. In `a_sleeper_that_reaches_only_a_lagging_mirror_moves_its_base`, which is expected to fail, its four wakings asked for reaches of 3, 6, 12 and 12. These ways were reasoned, and none was built:
+That costs it at most a snapshot at each waking. In `a_sleeper_that_reaches_only_a_lagging_mirror_moves_its_base`, which is expected to fail, its four wakings asked for reaches of 3, 6, 12 and 12. The first of these ways was built, and the others were reasoned:
 
 | Option | Against it |
 |---|---|
-| Take the mirror's word when nobody else answers | A censor's mirror then chooses among three stale lists, and a cache reads that mark later |
+| Take the mirror's word when nobody else answers | A censor's mirror then chooses among three stale lists, and a cache reads that mark later. With it that test passes, and `a_stale_list_from_a_mirror_does_not_move_the_base` and the bucket's test fail |
 | Let the period or the digest pick one stale list in four | The mirror still has one more choice than it has now |
 | Keep the list of the first period, which the deltas pass through | It marks nobody. But it needs a third list in the folder, and fails once the bucket is sent to the snapshot |
