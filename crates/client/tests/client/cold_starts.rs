@@ -450,3 +450,16 @@ fn a_long_line_that_was_left_gets_no_block_from_a_shorter_one() {
         assert_eq!(asked.count(), 1, "{middle} ms");
     }
 }
+
+/// The fallbacks trickle, and only one of them hints at other caches.
+#[test]
+fn hints_that_come_after_many_witnesses_get_only_the_places_that_are_left() {
+    use crate::sim::Conduct::{Honest, Trickling};
+    let counts = Vec::from_iter((0..16).map(|seed| {
+        let mut net = Net::without_guards(&[&[Trickling(500); 8][..], &[Honest; 14]].concat());
+        (net.fallbacks, net.listed) = ((0..8).collect(), (8..22).collect());
+        net.hints = (0..7).map(|it| (it, Vec::new())).collect();
+        net.cold(seed).seen_by.len()
+    }));
+    assert!(counts.iter().all(|it| *it <= MAX_SEEN_BY), "{counts:?}");
+}

@@ -461,7 +461,6 @@ fn three_slow_authorities_do_not_end_the_search_on_a_fast_link() {
 }
 
 #[test]
-#[should_panic(expected = "too many saw it")]
 fn caches_that_all_trickle_at_two_kilobytes_show_a_new_client_to_twelve_servers() {
     let seen_by = cold_among_many(Trickling(2000), u32::MAX, true);
     assert!(seen_by <= MAX_SEEN_BY, "too many saw it: {seen_by}");

@@ -65,6 +65,10 @@ pub(super) fn ask(
     let is_excused = match () {
         () if is_starved => waited.min(leader.left_at_mean(waited)) < STARVED_TERM,
         () if leader.has_lines(session) => waited < VERY_SLOW,
+        // Slow sources pause, and at the last blocks all may do so at once. That is no reason for a thirteenth server.
+        () if waited >= SLOW && session.roster.is_full() => {
+            waited.saturating_add(leader.left_at_mean(waited)) < VERY_SLOW * 3 / 2
+        }
         () => waited < SLOW,
     };
     // After that, a new promise makes up for no broken one.

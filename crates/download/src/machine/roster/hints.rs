@@ -30,10 +30,13 @@ impl Roster<'_> {
             false => server,
         };
         let role = Role::HintedBy(self.guide(from).unwrap_or(from));
-        // Witnesses that failed don't use up the places of hinted caches, or the snapshot would have to
-        // come from the authorities.
+        // Witnesses that failed or lack the list don't use up the places of hinted caches, or the snapshot would have to
+        // come from the authorities. The others do, also a hinted one that has since been asked as a witness.
         let hinted = self.ids().filter_map(|it| self.guide(it)).count();
-        let places = MAX_SEEN_BY.saturating_sub(self.count(|it| it.had_line));
+        let is_sound = |it: &Source| {
+            it.had_line || matches!(it.state, SourceState::Asked | SourceState::Offered)
+        };
+        let places = MAX_SEEN_BY.saturating_sub(self.count(is_sound));
         (hinted < HINTS_FOLLOWED.min(places) || self.sources.len() < MAX_SEEN_BY)
             .then(|| self.add(server, role, false))
     }

@@ -242,6 +242,11 @@ impl<'a> Roster<'a> {
         witnesses.count() > AUTHORITY_WITNESSES || blameless.count() >= MAX_SEEN_BY
     }
 
+    /// Whether one more server would exceed the bound, though none of those has failed.
+    pub fn is_full(&self) -> bool {
+        self.sources.iter().filter(|it| !it.has_failed()).count() >= MAX_SEEN_BY
+    }
+
     /// The sources that the client chose by itself.
     pub fn independent(&self) -> impl Iterator<Item = &Source> {
         self.sources.iter().filter(|source| source.is_independent())
