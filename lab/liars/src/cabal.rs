@@ -8,7 +8,7 @@ use lanternway_format::{
     SecretKey, SignedDescriptor, Signer, Trust, UnverifiedDocument,
 };
 use lanternway_protocol::{
-    Action, Certified, Message, Now, Signed, Timing, View,
+    Action, Certified, Message, Now, Signed, Timing, View, leader,
     message::{Certificate, Date, Dated, Item, SignedVote, ViewChange},
 };
 use rand::SeedableRng as _;
@@ -306,6 +306,12 @@ impl Cabal {
         self.trust
             .committee_at(epoch)?
             .seat_of(&self.signer.identity)
+    }
+
+    /// Whether this liar leads this view of the open round.
+    pub fn leads(&self, view: View) -> bool {
+        (self.trust.committee_at(self.epoch()))
+            .is_some_and(|it| self.seat(self.epoch()) == Some(leader(it, self.period, view)))
     }
 
     pub fn is_own(&self, signed: &Signed) -> bool {

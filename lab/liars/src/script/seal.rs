@@ -74,6 +74,11 @@ impl Cabal {
                     self.endorse_again(claim.epoch, endorsement, &claim.statement(network));
                 }
             }
+            Message::Vouches(vouches) => {
+                for Signed { claim, endorsement } in vouches {
+                    self.endorse_again(claim.epoch, endorsement, &claim.statement(network));
+                }
+            }
             Message::ViewChange(change) => {
                 let request = &mut change.request;
                 request.signed.claim.subject = Digest::of_value(&request.prepared);

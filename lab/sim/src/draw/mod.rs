@@ -56,6 +56,8 @@ pub enum Family {
     ClockJumps,
     /// Liars and the network work together for two decisions in a period.
     Split,
+    /// Liars forge trials, vouches, differences and impatience. Odd seeds have one authority down, and even ones lose steps.
+    Views,
     /// Liars, lost disks and the network work together to lose an acknowledged upload.
     Receipts,
     /// An upload is cut short, its acceptors lose disks or seats in turn, and its relay uploads from another machine.
@@ -227,6 +229,7 @@ impl Draw {
                 )
             }
             Family::Handovers if seed % 5 == 4 => placement(2, 1),
+            Family::Views => placement(2, seed % 2),
             Family::Rivals if seed.is_multiple_of(2) => placement(0, 0),
             Family::Clocks if [16, 17].contains(&(seed % 32)) => placement(0, 0),
             Family::Split
@@ -293,6 +296,18 @@ impl Draw {
             Family::Split => (
                 &[SplitProposal, SignsEverything],
                 &[ViewRush, HiddenDocument, TwoFacedVote, Replay],
+            ),
+            Family::Views => (
+                &[],
+                &[
+                    ForgedVouches,
+                    LateTrials,
+                    FalseDifferences,
+                    FalseImpatience,
+                    WithheldData,
+                    TwoFacedVote,
+                    SignsEverything,
+                ],
             ),
             Family::Receipts => (
                 &[HoardedUploads, CensoringProposal, FalseOpinions],
@@ -430,6 +445,12 @@ impl Draw {
                 Self::lose_steps,
                 Self::crash,
                 Self::noise,
+            ],
+            Family::Views if self.plan.seed.is_multiple_of(2) => &[
+                Self::lose_steps,
+                Self::lose_decision,
+                Self::noise,
+                Self::crash,
             ],
             Family::Receipts => &[
                 Self::uploads_at_the_cut,
