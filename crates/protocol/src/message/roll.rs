@@ -46,12 +46,15 @@ pub struct Difference {
 }
 
 impl Difference {
-    /// `None` unless it saves half of the bytes.
+    /// `None` unless it saves half of the bytes, and gives the vote back. A liar's may be spelled in another way.
     pub fn of(vote: &SignedVote, base: &SignedVote) -> Option<Self> {
         let (brief, named, _) = Brief::of(vote, &uploads_of(base)?)?;
         let is_short = 2 * (brief.vote.content.len() + brief.places.len()) < vote.content.len();
-        let base = base.signed.claim.subject;
-        (named > FEW_UPLOADS && is_short).then_some(Self { base, brief })
+        let difference = Self {
+            base: base.signed.claim.subject,
+            brief,
+        };
+        (named > FEW_UPLOADS && is_short && difference.apply(base)? == *vote).then_some(difference)
     }
 
     /// The whole vote. It is the one that was signed only if its subject shows that.

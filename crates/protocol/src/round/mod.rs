@@ -293,7 +293,7 @@ impl Round {
             Message::Vote(vote) => {
                 crate::evidence::check_envelope(&vote, self.epoch(), self.period())?;
                 self.claims.record(cx, effects, from, &vote.signed)?;
-                self.votes.insert(from, vote, &self.wanted_votes(cx));
+                self.votes.insert(vote, &self.wanted_votes(cx));
             }
             // Once the document is out, only claims and votes are of use: they may expose a liar.
             _ if self.is_published(cx) => {}
@@ -532,14 +532,17 @@ impl Round {
     }
 
     /// A vote as it differs from this peer's own, if that is much shorter.
+    ///
+    /// The work grows with what both name, so we must hold all of that. A liar's could name 750,000 that don't exist.
     pub fn difference(&self, cx: &Context, peer: &PublicKey, vote: &Digest) -> Option<Difference> {
         let theirs = self.claims.get(Step::Vote, cx.committee.seat_of(peer)?)?;
-        Difference::of(self.vote(vote)?, self.vote(&theirs.claim.subject)?)
+        let [vote, base] = [vote, &theirs.claim.subject].map(|it| self.votes.completed(it));
+        Difference::of(vote?, base?)
     }
 
     /// The whole vote, if we still hold the one that it differs from.
     pub fn vote_from(&self, difference: &Difference) -> Option<SignedVote> {
-        difference.apply(self.vote(&difference.base)?)
+        difference.apply(self.votes.completed(&difference.base)?)
     }
 
     pub fn proof(&self, upload: Dated) -> Option<&Arc<Proof>> {

@@ -6,9 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use lanternway_format::{
-    Digest, DocumentId, Fingerprint, Period, PublicKey, Seat, UnverifiedDocument,
-};
+use lanternway_format::{Digest, DocumentId, Fingerprint, Period, Seat, UnverifiedDocument};
 use lanternway_merge::{Vote, VoteError};
 
 use super::parents::is_on_older_parent;
@@ -42,7 +40,6 @@ pub(super) struct Votes {
 
 struct Held {
     signed: SignedVote,
-    from: PublicKey,
     state: State,
 }
 
@@ -110,15 +107,11 @@ impl Set {
 }
 
 impl Votes {
-    pub fn insert(&mut self, from: PublicKey, signed: SignedVote, wanted: &[Wanted]) {
+    pub fn insert(&mut self, signed: SignedVote, wanted: &[Wanted]) {
         let state = State::Sealed;
         self.held
             .entry(signed.signed.claim.subject)
-            .or_insert(Held {
-                signed,
-                from,
-                state,
-            });
+            .or_insert(Held { signed, state });
         // Votes are large, and a liar can sign any number. We keep at most four for each seat.
         self.held.retain(|digest, _| {
             wanted
@@ -154,6 +147,8 @@ impl Votes {
                 }
                 continue;
             };
+            // Whoever passes a vote on may not have opened it, so only its voter answers for it.
+            let voter = cx.identity_of(held.signed.signed.seat());
             if let State::Sealed = held.state {
                 let opened = match find_parent(cx, held.signed.parent, &body) {
                     // Auditors would refuse this copy. A liar may have signed the same vote with a good key
@@ -181,7 +176,6 @@ impl Votes {
                         });
                         let body = parent.as_ref().map(|parent| &**parent.unverified_body());
                         let date = Date::oldest_on(body, signed.claim.epoch);
-                        let voter = cx.identity_of(signed.seat());
                         let named = uploads.in_order_of_certificate(voter, &vote.uploads);
                         let mut missing = Lacking::default();
                         missing.extend(named.map(|descriptor| Dated { descriptor, date }));
@@ -194,7 +188,7 @@ impl Votes {
                         })
                     }
                     Err(error) => {
-                        effects.refuse(Some(held.from), error);
+                        effects.refuse(Some(voter), error);
                         State::Bad
                     }
                 };
@@ -203,7 +197,7 @@ impl Votes {
                 let missing = match open.complete(cx, uploads.held(), &mut self.proofs) {
                     Ok(missing) => missing,
                     Err(error) => {
-                        effects.refuse(Some(held.from), EvidenceError::from(error));
+                        effects.refuse(Some(voter), EvidenceError::from(error));
                         held.state = State::Bad;
                         continue;
                     }
@@ -303,6 +297,11 @@ impl Votes {
 
     pub fn signed(&self, digest: &Digest) -> Option<&SignedVote> {
         self.held.get(digest).map(|held| &held.signed)
+    }
+
+    /// The same, if it is good and we hold all that it names.
+    pub fn completed(&self, digest: &Digest) -> Option<&SignedVote> {
+        Some(self.complete(&self.signed(digest)?.signed)?.0)
     }
 
     pub fn proof(&self, upload: Dated) -> Option<&Arc<Proof>> {

@@ -2,7 +2,7 @@
 
 use lanternway_format::{Digest, Height, Period};
 use lanternway_protocol::{
-    Message,
+    Event, Message,
     message::{Brief, Difference, Item, SignedVote},
 };
 
@@ -174,20 +174,68 @@ fn naming(rig: &Rig, seat: u8, uploads: impl IntoIterator<Item = Digest>) -> Sig
     })
 }
 
+/// What seat 1 gets for this vote of seat 8, once it has cast `own`.
+fn answers(rig: &mut Rig, own: &SignedVote, wanted: &SignedVote) -> Vec<Message> {
+    for vote in [own, wanted] {
+        _ = rig.hear(vote.signed.seat().0, Message::Vote(vote.clone()));
+    }
+    (rig.fetch([Item::Vote(wanted.signed.claim.subject)])).unwrap()
+}
+
 #[test]
 fn a_long_vote_that_is_fetched_goes_first_as_its_difference_from_the_askers_own() {
-    let mut rig = Rig::voting();
-    let own = naming(&rig, 1, (0..200).map(digest));
-    let wanted = naming(&rig, 8, (10..210).map(digest));
-    [&own, &wanted].into_iter().for_each(|it| rig.hear_vote(it));
-    let answers = rig
-        .fetch([Item::Vote(wanted.signed.claim.subject)])
-        .unwrap();
+    let mut rig = having_stamped(210);
+    let uploads = rig.opened_vote().uploads;
+    let own = naming(&rig, 1, uploads[..200].to_vec());
+    let wanted = naming(&rig, 8, uploads[10..].to_vec());
+    let answers = answers(&mut rig, &own, &wanted);
     let [first @ Message::VoteDifference(difference), whole] = &answers[..] else {
         panic!("{answers:?}");
     };
     assert_eq!(difference.apply(&own), Some(wanted));
     assert!(first.encode().len() < whole.encode().len() / 5);
+}
+
+/// Its asker would get another vote from the difference, and blame the sender.
+#[test]
+fn a_vote_that_is_unsorted_or_oddly_spelled_is_passed_on_only_whole() {
+    let edits: [fn(&mut Vec<u8>); 2] = [
+        |content| content[2..66].rotate_left(32),
+        // The count of uploads takes a byte more than it needs.
+        |content| drop(content.splice(1..2, [100 | 0x80, 0])),
+    ];
+    for edit in edits {
+        let mut rig = having_stamped(100);
+        let [own, sound] = [1, 8].map(|seat| naming(&rig, seat, rig.opened_vote().uploads));
+        let mut content = sound.content.to_vec();
+        edit(&mut content);
+        let wanted = rig.envelope(rig.newest.as_ref(), 8, content);
+        assert_eq!(answers(&mut rig, &own, &wanted), [Message::Vote(wanted)]);
+    }
+}
+
+/// A liar could name 750,000 that don't exist, and have those sorted for each vote that it asks for.
+#[test]
+fn no_difference_is_made_or_read_against_a_vote_whose_uploads_it_lacks() {
+    let mut rig = having_stamped(100);
+    let uploads = rig.opened_vote().uploads;
+    let padded = naming(&rig, 1, uploads.iter().copied().chain([digest(1)]));
+    let [wanted, other] = [8, 7].map(|seat| naming(&rig, seat, uploads.clone()));
+    assert_eq!(answers(&mut rig, &padded, &wanted), [Message::Vote(wanted)]);
+
+    rig.hear(7, Message::Claim(other.signed)).unwrap();
+    let difference = Difference::of(&other, &padded).unwrap();
+    rig.hear(7, Message::VoteDifference(difference)).unwrap();
+    assert!(!has_opened(&rig, 7));
+}
+
+#[test]
+fn a_bad_vote_that_a_peer_passes_on_is_blamed_on_its_voter() {
+    let mut rig = Rig::voting();
+    let unsorted = rig.vote(8, |vote| vote.uploads = vec![digest(1); 2]);
+    rig.give_all([rig.message(1, &Message::Vote(unsorted))]);
+    let blamed = find!(rig.events(), Event::Refused { from, .. } => *from);
+    assert_eq!(blamed, Some(Some(rig.identity(8))));
 }
 
 #[test]
