@@ -4,7 +4,7 @@ use lanternway_format::testing;
 use lanternway_protocol::StoragePlace::{Disk, Journal};
 
 use crate::{
-    memory::{mark_as_copy, publish, with_confirmed_newcomer},
+    memory::{mark_as_copy, newcomers::with_confirmed_newcomer, publish},
     relays::ALL,
     rig::*,
 };
