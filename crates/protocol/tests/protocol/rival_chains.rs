@@ -343,16 +343,18 @@ fn authorities_that_are_divided_between_two_handovers_go_on_publishing() {
     rival_handovers(true);
 }
 
-/// A known issue: the four have pledged on confirmations that the three no longer count.
-#[test]
-#[should_panic(expected = "ten periods after the heal")]
-fn they_go_on_publishing_if_the_liars_confirm_one_and_then_revoke_those_keys() {
+/// So many of the four pledge, on confirmations that the rest then no longer count.
+fn liars_confirm_and_revoke(pledgers: usize) {
     let mut nine = divided();
-    nine.connect(|from, to, it| match it {
-        Message::Handover { .. } => (from < 4) == (to < 4),
-        it => matches!(it, Message::Revocation { .. }),
-    });
+    let divide_at = |nine: &mut Nine, seat| {
+        nine.connect(move |from, to, it| match it {
+            Message::Handover { .. } => (from < seat) == (to < seat),
+            it => matches!(it, Message::Revocation { .. }),
+        });
+    };
+    divide_at(&mut nine, 4);
     nine.wait(2 * PING);
+    divide_at(&mut nine, pledgers);
     show_confirmations(&mut nine, 1, 0);
     nine.wait(2 * PING);
     for (liar, seat) in (7..=8).flat_map(|liar| SEVEN.iter().map(move |seat| (liar, *seat))) {
@@ -369,6 +371,20 @@ fn they_go_on_publishing_if_the_liars_confirm_one_and_then_revoke_those_keys() {
     }
     nine.wait(PING);
     assert_publishes_again(&mut nine, SEVEN);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "ten periods after the heal")]
+fn they_go_on_publishing_if_the_liars_confirm_one_and_then_revoke_those_keys() {
+    liars_confirm_and_revoke(4);
+}
+
+/// Two are enough to leave five, and two releases could be the liars' own.
+#[test]
+#[should_panic(expected = "ten periods after the heal")]
+fn so_they_do_if_only_two_have_pledged() {
+    liars_confirm_and_revoke(2);
 }
 
 #[test]

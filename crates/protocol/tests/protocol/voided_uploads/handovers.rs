@@ -32,7 +32,7 @@ fn approve_nth_handover(nine: &mut Nine, epoch: u8, from: u64) -> (usize, Handov
     (newcomer, install(nine, &[0, newcomer], handover))
 }
 
-fn install(nine: &mut Nine, hosts: &[usize], handover: Handover) -> Handover {
+pub(super) fn install(nine: &mut Nine, hosts: &[usize], handover: Handover) -> Handover {
     let (number, approvals) = (0, Vec::new());
     let rank = Rank { number, approvals };
     let mut ranked = RankedHandover { handover, rank };

@@ -1,12 +1,12 @@
 //! After a voiding, a leaver and its newcomer make up for each other while three others are down.
 
-use lanternway_format::{Epoch, Period};
+use lanternway_format::{Epoch, Handover, Period, Seat, testing};
 use lanternway_protocol::{Input, Message, StoragePlace::Keys, message::Voided};
 
 use super::{
     go_ahead,
     handovers::{
-        approve_handover, assert_retired_beside_liars, hand_over, retire_among, with_void,
+        approve_handover, assert_retired_beside_liars, hand_over, install, retire_among, with_void,
     },
     next_document, void_from,
 };
@@ -188,6 +188,22 @@ fn a_void_newcomer_that_never_took_its_seat_is_its_leavers_sixth() {
     void_from(&mut nine, first);
     nine.restart(9);
     next_document(&mut nine, 3);
+}
+
+/// Five peers that know no number of the newcomer's don't show that it never sat.
+#[test]
+fn a_leaver_waits_for_a_void_newcomer_that_went_on_without_a_sixth_peer() {
+    let mut nine = after_a_document();
+    let last_true = nine.newest(0);
+    nine.lose(|from, to, _| from == 9 && !(3..8).contains(&to));
+    approve_handover(&mut nine, START + 50);
+    let first = go_ahead(&mut nine, 60);
+    nine.give(9, Input::GoOnWithoutPeers);
+    nine.wait(PERIOD / 2);
+    retire_among(&mut nine, &[3, 4, 5, 6, 7, 9]);
+    nine.split(&[]);
+    void_from(&mut nine, first);
+    assert_retired_beside_liars(&mut nine, &last_true, &[0, 1, 2, 8], 5);
 }
 
 /// The four newcomers are the only honest stampers. These hosts lose their disks at the voiding.
@@ -396,7 +412,7 @@ fn one_word_counts_until_five_peers_have_known_of_no_undone_handover() {
     assert!(!is_lost_on_one_word(&mut nine, |_| {}));
 }
 
-/// A known issue: nobody has told it that the voiding undid nothing. Nor would they if it had undone another hand-over.
+/// A known issue: nobody has told it that the voiding undid nothing.
 #[test]
 #[should_panic(expected = "the leaver is lost")]
 fn a_liar_can_not_call_a_handover_undone_whose_leaver_has_no_word_of_five() {
@@ -406,4 +422,31 @@ fn a_liar_can_not_call_a_handover_undone_whose_leaver_has_no_word_of_five() {
         !is_lost_on_one_word(&mut nine, |_| {}),
         "the leaver is lost"
     );
+}
+
+/// Nor does anybody, if the voiding has truly undone the hand-over of another seat.
+#[test]
+#[should_panic(expected = "the leaver is lost")]
+fn nor_can_it_after_a_voiding_that_undid_another_handover() {
+    let mut nine = after_a_document();
+    approve_handover(&mut nine, START + 50);
+    let first = go_ahead(&mut nine, 60);
+    void_from(&mut nine, first);
+    next_document(&mut nine, 3);
+    let handover = Handover {
+        epoch: Epoch(1),
+        from: Period(START + 55),
+        seat: Seat(2),
+        member: testing::member(10, &testing::key("authority", 10)),
+        approvals: Vec::new(),
+    };
+    let lie = Message::Voided(Voided {
+        undone: vec![install(&mut nine, &[], handover)],
+        ..Voided::default()
+    });
+    [3, 6, 7].into_iter().for_each(|host| nine.stop(host));
+    let (from, bytes) = (nine.hosts[3].signer.identity, lie.encode());
+    nine.give(2, Input::Message { from, bytes });
+    nine.wait(PING);
+    assert!(nine.hosts[2].awaited.is_none(), "the leaver is lost");
 }
