@@ -6,7 +6,9 @@ mod moves;
 use std::time::Duration;
 
 use lanternway_format::Period;
-use lanternway_sim::{Fault, Hosts, LinkFault, Plan, schedule, search::Script, time_of};
+use lanternway_sim::{
+    Content, Family, Fault, Hosts, LinkFault, Plan, Upload, schedule, search::Script, time_of,
+};
 use moves::*;
 
 fn plan(more: &str) -> Plan {
@@ -165,6 +167,25 @@ fn a_change_of_megabytes_that_one_connected_authority_holds_is_served_by_all_on_
     play(&lone_holder_after(&uploads, &[4, 6]));
 }
 
+/// A known issue: 7,000 relays join with long policies, and the liars name 3,000 more uploads that the five lack. So those
+/// can't merge the document, and must fetch all that has changed from its one holder.
+#[test]
+#[should_panic(expected = "{0, 1, 2, 7, 8} don't serve period 3")]
+#[ignore = "long"]
+fn megabytes_of_uploads_that_liars_give_to_one_authority_cost_no_deadline() {
+    let uploads = "\nis_quiet = true\n[[moves]]\nmove = 'lie'\nlie = 'withheld-batches'
+        [[moves]]\nmove = 'upload'\nkeys = 'listed'\nopen = 1500\npace_ms = 1\nports = 160\nis_split = true
+        spares = [0, 1, 2, 4, 6, 7, 8]\nspan.from_ms = 8000
+        [[moves]]\nmove = 'upload'\nopen = 1000\npace_ms = 10\nports = 160\nranges = 64\nis_split = true
+        spares = [3, 5]\nspan.from_ms = 25000\n";
+    let holders = [3, 4, 5, 6];
+    let withheld = withhold(&["Told", "Certificate"], &holders);
+    play(&lone_holder_after(
+        &format!("{uploads}{withheld}"),
+        &holders,
+    ));
+}
+
 /// The holder's connections are reset once, while they carry what the five lack.
 fn with_holder_reset(mut plan: Plan) -> Plan {
     let (at, every) = (
@@ -289,6 +310,32 @@ fn a_burst_beside_a_thin_sixth_delays_only_its_own_serving() {
 #[ignore = "long"]
 fn a_burst_beside_a_thin_sixth_and_three_dead_leaders_delays_only_its_own_serving() {
     assert_five_are_on_time(&late_burst([3, 4, 5]));
+}
+
+/// Seats 3 to 7 have 100 kbit/s, and the first of them is cut off just after its vote. A hundred uploads come around the cut.
+fn burst_beside_thin_leaders(seed: u64) -> Plan {
+    let mut plan = Family::ThinLinks.plan(seed);
+    (plan.periods, plan.latency) = (3, Duration::from_millis(140));
+    plan.thin_lines = (3..8).collect();
+    let fault = LinkFault::around(Hosts::from_iter([3]));
+    let at = second_cut() + Duration::from_millis(500);
+    plan.link_faults.push((at..Duration::MAX, fault));
+    let upload = |count: u32| Upload {
+        at: second_cut() - Duration::from_secs(1) + count * Duration::from_millis(20),
+        relay: count / 9 % 9,
+        origin: count as usize % 9,
+        content: Content::Next,
+    };
+    plan.uploads = (0..100).map(upload).collect();
+    plan
+}
+
+/// A known issue. Any change moves single seeds across the deadline, so it plays enough for one to be late.
+#[test]
+#[should_panic(expected = "don't serve period 3")]
+#[ignore = "long"]
+fn a_burst_beside_four_thin_leaders_after_a_dead_one_costs_no_deadline() {
+    (0..30).for_each(|seed| play(&burst_beside_thin_leaders(seed)));
 }
 
 /// Every processor is so many times slower, and every sync takes 1.5 s.

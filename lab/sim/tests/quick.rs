@@ -53,6 +53,12 @@ fn no_lie_delays_a_period_even_with_one_authority_down() {
 
 #[test]
 #[ignore = "long"]
+fn forged_trials_vouches_differences_and_impatience_delay_no_period() {
+    assert_every_period_on_time(&run(Family::Views, [3, 15]));
+}
+
+#[test]
+#[ignore = "long"]
 fn liars_neither_steer_the_random_value_nor_stop_it() {
     let counts = run(Family::Random, [5]);
     assert_every_period_on_time(&counts);
