@@ -33,3 +33,16 @@ A follower also forgot the proposal when its view ended, and with it which votes
 **Tests.** `a_change_of_megabytes_whose_one_holder_has_its_connections_reset_is_on_time` was expected to fail. `a_vote_that_comes_in_a_later_view_saves_it_fetching_the_document_too` has the view, and two in `briefs.rs` the message.
 
 **What still remains,** by reasoning: liars' votes can name megabytes of uploads that only the holder has. Those bytes must cross in any form. And a follower that the lying leader never sent its proposal doesn't know the votes, and fetches the document.
+
+## How much it takes
+
+The first of those has since been simulated. Each liar has its own relays' uploads certified, with policies of 160 ports, and gives them to two honest authorities, of which one is then cut off.
+
+| The liars' uploads | Other uploads | The last serves after |
+|---|---|---|
+| 2,048 | None | 11.8 s |
+| 5,000 | None | 14.3 s, or 14.7 s with a reset |
+| 7,800 | None | 13.9 s |
+| 3,000 | 7,000 new relays with such policies | Five are late |
+
+So the liars' own uploads weren't enough in these runs. But they keep the five from merging, and those must then fetch everybody else's change too. `megabytes_of_uploads_that_liars_give_to_one_authority_cost_no_deadline` is the last row, and is expected to fail.

@@ -19,3 +19,7 @@ A trial fix followed the rival without confirming it. That needs one more record
 **What is left.** Honest members confirm rivals only if a final document is undone, which now takes a whole disk that comes back old beside two
 liars. If the liars then confirm neither, the committee publishes and can't hand over. If they confirm one, and revoke those keys before the other side has seen the six, it still
 stops. An operator's way out would have to cancel confirmations that may already be six in a liar's hands, and none was built.
+
+**An attempt at the revoked keys.** A member releases only after it has seen six confirmations. So three releases show that a rival has won, whatever has become of the liars' keys, and I let a member go over on those. `they_go_on_publishing_if_the_liars_confirm_one_and_then_revoke_those_keys` then passes.
+
+But the liars choose how many see their confirmations. Two pledges already leave the old committee with five, and two releases could be the liars' own. `so_they_do_if_only_two_have_pledged` fails with the rule as without it, so it was undone. Counting revoked keys until the revocation is final was only reasoned through: the liars can help to publish until it is, and then fall silent.

@@ -68,3 +68,5 @@ A model that read the change found four rules looser than before. Each now keeps
 | The simulator asked nothing of a newcomer whose leaver was down | It owes the document once six must have released the seat |
 
 The check on catching up also failed a leaver that stayed lost after a document had seated its newcomer (`everything --first 3700014`). It had had six peers for under a second. Only a member must catch up.
+
+A soak found its twin (`handovers --first 12100025`). A lost member had five peers and another seat's leaver, whose newcomer had been seated within the 21 s and was cut off. It was right to wait, since that newcomer may have stamped with it. A peer now counts only if it still has its seat (`one_that_is_lost_need_not_count_another_seats_leaver`).

@@ -57,7 +57,7 @@ So load A is late about as often as it was, and the last change may have cost wh
 
 ## What remains
 
-Load A needs a burst and a failed leader beside four or five thin links, and has no test yet.
+Load A needs a burst and a failed leader beside four or five thin links. `a_burst_beside_four_thin_leaders_after_a_dead_one_costs_no_deadline` is expected to fail.
 
 In load B, one of the last six has 100 kbit/s, 200 to 3,600 of 3,000 relays' uploads come in the last 1 to 17 s, and the other three fail 0.2 s before the cut. If they are killed, the list was late at all six in 21 of 60 runs with trials and 1, and in 13 with 2 and 4 added. In most of the rest only the thin one served late, which is a proven limit. If they are cut off, it was 22 of 30, and then 12. Those are figures of the first version.
 

@@ -163,6 +163,13 @@ fn a_hand_over_that_is_years_off_gives_way_to_its_replacement() {
     assert_eq!(counts.get(Counter::HandoversCompleted), 1);
 }
 
+/// One loses its disk as a newcomer is seated and cut off. It waits, though it reaches five members and the leaver.
+#[test]
+#[ignore = "long"]
+fn one_that_is_lost_need_not_count_another_seats_leaver() {
+    run(Family::Handovers, [12_100_025]);
+}
+
 /// In release 0.3 each of these lost a period.
 #[test]
 #[ignore = "long"]

@@ -148,7 +148,8 @@ impl Able {
         for wait in self.waits.iter().filter(|it| it.span.end == Duration::MAX) {
             let host = wait.host;
             // Once a document has given its seat away, it has no peers, and nothing to catch up for.
-            if !facts.committees[documents.epoch_at(facts.now)].contains(&host) {
+            let seated = facts.committees[documents.epoch_at(facts.now)];
+            if !seated.contains(&host) {
                 continue;
             }
             let peers_for = |time: Duration| {
@@ -162,6 +163,8 @@ impl Able {
             };
             let ripening = LONGEST_BATCH * u32::from(wait.heir_to.is_none());
             if let Some((since, members, leaver)) = peers_for(ripening + CATCHING_UP) {
+                // Nor does a peer count whose seat has gone since. It lacks what its newcomer has stamped.
+                let members = members.filter(|it| seated.contains(&it));
                 let peers: Hosts = members.iter().chain(leaver).collect();
                 let remembering = self.remembering(since);
                 ensure!(
