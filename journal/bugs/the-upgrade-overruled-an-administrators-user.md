@@ -6,6 +6,6 @@ A model that upgraded the Debian package under systemd found this.
 
 **Cause.** The package keeps the old, shared user for units that 0.6 has run, by a drop-in. It wrote one whenever the unit's folder existed, and a drop-in also overrules a copy of the unit in `/etc`.
 
-**Fix.** It writes one only if the folder belongs to the authority's user. Systemd gives that folder to whichever user the unit has.
+**Fix.** It writes one only if the folder belongs to the authority's user. Systemd gives that folder to whichever user the unit has. A second tester's copy of the unit had left the old folder behind, so a unit with a copy now gets no drop-in at all.
 
-**Test.** The finder's script asks systemd for the units' users in a throw-away Debian root, before and after the upgrade. It fails without the fix. CI has no such root, and doesn't run it.
+**Test.** The finders' scripts ask systemd for the units' users in a throw-away Debian root, before and after the upgrade. They fail without the fix. CI has no such root, and doesn't run them.
