@@ -19,4 +19,4 @@ The first came with the note, after release 0.6.
 | A second tester gave the list up in a run without `--out`. Later runs left it in the file | That it was given up was known only in memory | A list that is far ahead of the clock, and later than any held, also counts as expired once most servers of a download deny its time. The client would refuse it on the same evidence | `a_list_of_the_far_future_that_this_run_never_held_is_removed` |
 | The list of next year also replaced the directory guards | I had left those, since the doubt shows the client to its witnesses anyway. But each such list was a new draw among the caches | The path guards' rule: the machine's clock keeps one that is still listed | `a_list_of_next_year_costs_a_client_with_a_right_clock_no_directory_guard` |
 
-Storing what was given up would miss a file that a client with another folder wrote. Going by the clock alone would let a slow machine remove a true list, so the file stays while no server answers (`such_a_list_stays_while_no_server_tells_the_time`).
+Storing what was given up would miss a file that a client with another folder wrote. Going by the clock alone would let a slow machine remove a true list, so the file stays while no server answers. The first version took the median of any number of words, and a third tester had one unsigned `Date` remove a true list under a slow clock. It now takes a majority of sealed times, and at least two (`such_a_list_stays_while_too_few_servers_tell_the_time`). So a client of one server, or of mirrors, leaves such a file to the run that gave the list up.

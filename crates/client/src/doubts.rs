@@ -16,8 +16,8 @@ use crate::{
     Client, Via, WrongClock,
     time::{DATE_TOLERANCE, Judge, Moment, Settlement},
 };
-use inquiry::RETRY_INTERVAL;
 pub(crate) use inquiry::{LAST_PERIOD, Nothing, words};
+use inquiry::{RETRY_INTERVAL, sealed_times};
 
 impl Client {
     /// It reads the clock anew, since any wait may outlast an outage or a sleep.
@@ -92,9 +92,8 @@ impl Client {
         newest: Option<Period>,
     ) -> (Option<WrongClock>, bool) {
         self.held().doubts.asked_at = Some(began);
-        let mut times = Vec::from_iter(words(report).iter().map(|it| it.time));
-        times.sort_unstable();
-        if let Some(time) = times.get(times.len() / 2) {
+        // Neither the path nor a single server may have a list taken for one of the far future.
+        if let Some(time) = sealed_times(report).get((report.times.len() / 2).max(1)) {
             self.held().doubts.latest_told = Some(*time);
         }
         self.hear_denials_of_expiry(report).await;

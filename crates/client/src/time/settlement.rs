@@ -20,7 +20,7 @@ pub(crate) struct Doubts {
     pub seeks_later: bool,
     /// When the last download began.
     pub asked_at: Option<Moment>,
-    /// By the last download that heard any, most servers' clocks had not passed this.
+    /// By the last download that heard enough, most servers' clocks had not passed this.
     pub latest_told: Option<Timestamp>,
     pub settlement: Option<Settlement>,
 }

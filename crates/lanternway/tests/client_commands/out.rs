@@ -181,12 +181,21 @@ fn a_list_of_the_far_future_that_this_run_never_held_is_removed() {
 
 /// This client's clock may be the wrong one.
 #[test]
-fn such_a_list_stays_while_no_server_tells_the_time() {
+fn such_a_list_stays_while_too_few_servers_tell_the_time() {
     let site = Site::new(HOUR);
     let dir = site.folder.path();
     plant(&site, 30);
     fail(dir, &format!("{FETCH} --socks5 127.0.0.1:1"), 1, "");
     assert!(dir.join("list.txt").exists());
+
+    let server = site.caches[0].profile.ipv4.unwrap();
+    let one = format!("{FETCH} --from http://{server}");
+    site.publish(1, 5);
+    fail(dir, &one, 1, "expired");
+    assert!(
+        dir.join("list.txt").exists(),
+        "one server's word was enough"
+    );
 }
 
 #[test]
