@@ -16,6 +16,8 @@ A log of each request showed three causes.
 
 An earlier attempt had counted witnesses against the hints' places, and seen no change in virtual time. Its caches all gave hints at once, and no fallback was among them.
 
+With periods of 30 s, and each fetch begun just after a top, over 12 servers saw 2 of 95 clients before the fixes, and one of those was seen by 24. With them none of 92 was. The median wait with datagrams went from 10.5 to 11.9 s, and stayed at 22 s without. Both ran side by side on a crowded machine, and so few cases prove little.
+
 ## What else was tried
 
 These are the most servers and the longest time in six seeds, **in virtual time,** when all caches trickle.

@@ -17,4 +17,6 @@ The real line's results vary with the machine's load: once all eight got a list 
 
 **What remains.** On that path, wakings of 10 s keep the first quarter and never the second, so `wakings_that_bring_two_fifths_of_it_add_up_on_a_long_path` is expected to fail.
 
+The tester's script still fails at times on crowded cores. In one such run, seven of eight clients kept nothing in the same three wakings, which is one period, and then went on as usual. That suggests a late list, but wasn't traced. The eighth stayed at its first quarter, as above. With less load all eight had a list within five wakings.
+
 **Cost.** On a fast link without datagrams, a snapshot of about 140 to 400 kB may take a round trip more. That wasn't measured. A resumed download may stay with slow sources for up to 6 s longer.
