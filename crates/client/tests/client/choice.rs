@@ -33,13 +33,11 @@ fn directory(entries: Vec<Entry>) -> Directory {
 }
 
 fn client(entries: Vec<Entry>) -> Client {
-    // The clock stands still, or the list would expire during the draws of a slow machine.
-    let now = system_time();
-    let test = TestNetwork::with(now, PERIOD, |file| file.test_network = false);
+    // With short periods, the list would expire during the draws of a slow machine.
+    let test = TestNetwork::with(system_time(), 60 * PERIOD, |file| file.test_network = false);
     let document = test.sign(test.body(Period(1), None, entries));
     Client::builder(test.network)
         .in_memory()
-        .clock(move || now)
         .holding(document)
         .build()
         .unwrap()
