@@ -21,3 +21,7 @@ A mutant's failure counts only if the unedited code passes that seed. Two didn't
 
 - In `clocks` 200, one of the last six reboots on a clock that is a day ahead, and so can't fix its first round. It restarts 2 s before a cut, counts from that start, and sits the round out.
 - In `restarts` 47, all nine lose their disks, and five restart just after a cut, before they have caught up. They had fixed their first round, but fix it anew, and sit this one out.
+
+## Before release 0.7
+
+The simulator caught all 83, of which ten are new, for the rules of peer version 8. Many were tried first on the seed that had last caught them. `lock-not-journaled` had outlived its seeds, and now has the script `restarted-leader`. The latest catches were `confirm-on-naming` at seed 75, `pledge-ignored` at 102, and `newcomer-does-not-wait` at 116.

@@ -62,3 +62,7 @@ Load A needs a burst and a failed leader beside four or five thin links. `a_burs
 In load B, one of the last six has 100 kbit/s, 200 to 3,600 of 3,000 relays' uploads come in the last 1 to 17 s, and the other three fail 0.2 s before the cut. If they are killed, the list was late at all six in 21 of 60 runs with trials and 1, and in 13 with 2 and 4 added. In most of the rest only the thin one served late, which is a proven limit. If they are cut off, it was 22 of 30, and then 12. Those are figures of the first version.
 
 Of those 13 and 12, all but two and one have the three first leaders among the failed. That takes 10.6 s on sound links, and the thin one needs about a second for each of the four steps that are left. `a_burst_beside_a_thin_sixth_and_three_dead_leaders_delays_only_its_own_serving` is expected to fail.
+
+## Liars that forge the new messages
+
+The family `views` has them. A model that tested the trials had asked what a lying leader gains by sending those at the last moment. With two such leaders, a dead third, junk, and all of 8,000 relays uploading, the sixth signature came after 9.8 to 10.3 s in four simulated runs. Without the trials it came after 9.7 to 10.1 s, and the bound is 11.3 s. A follower answers two trials a view, so no rule was added.
