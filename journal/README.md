@@ -315,6 +315,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Leaving a view together](design/leaving-a-view-together.md).
 - [How much of the wait after a lost disk is needed](design/the-wait-after-a-lost-disk.md).
 - [A client never leaves its caches](speed/a-client-never-leaves-its-caches.md).
+- [A verdict for each promise](design/a-verdict-for-each-promise.md).
+- [Last attempts at seven slow downloads](speed/last-attempts-at-slow-downloads.md).
 
 ## Bugs
 
@@ -1386,3 +1388,17 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [Twenty early ranges were a new network's only guards](bugs/twenty-early-ranges-were-the-only-guards.md).
 - [Unread replies held up an archive's long ones](bugs/unread-replies-held-up-long-ones.md).
 - [The test of a damaged copy of votes raced their refetching](bugs/the-test-of-damaged-votes-raced-their-refetching.md).
+- [A damaged descriptor ended an authority long after its start](bugs/a-damaged-descriptor-ended-an-authority-later.md).
+- [A liar's vote made differences dear, and got their sender blamed](bugs/a-liars-vote-made-differences-dear.md).
+- [A single run left a mirror without its history](bugs/a-single-run-left-a-mirror-without-history.md).
+- [A slow start missed a list after a voiding](bugs/a-slow-start-missed-a-list-after-a-voiding.md).
+- [A stranger can have every delta kept](bugs/a-stranger-can-have-every-delta-kept.md).
+- [An open quote in a list of tags failed a library's assertion](bugs/an-open-quote-failed-a-librarys-assertion.md).
+- [An undone voiding stranded servers that got the file late](bugs/an-undone-voiding-stranded-late-servers.md).
+- [An undone voiding strands an agent that missed the undoing](bugs/an-undone-voiding-strands-an-agent.md).
+- [Calling sources away wasted a full link](bugs/calls-wasted-a-full-link.md).
+- [Early cuts ended a mirror's visit](bugs/early-cuts-ended-a-mirrors-visit.md).
+- [Old parity brought back gutted votes](bugs/old-parity-brought-back-gutted-votes.md).
+- [The package's upgrade overruled an administrator's own user](bugs/the-upgrade-overruled-an-administrators-user.md).
+- [Trickles showed a new client to sixteen servers](bugs/trickles-showed-a-new-client-to-sixteen.md).
+- [Waste at the least cap](bugs/waste-at-the-least-cap.md).

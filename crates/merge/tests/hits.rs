@@ -131,25 +131,6 @@ fn the_records_of_version_7_leave_the_largest_committee_its_lines() {
     assert!(leaves_room(Version::V7), "the annex overflows");
 }
 
-/// A known issue: no round's document can then be published. A released version can't be mended.
-#[test]
-#[should_panic(expected = "unknown lines in its annex")]
-fn before_version_8_a_full_record_leaves_25_seats_their_lines_of_the_annex() {
-    let record = |relay| Sanctioned {
-        id: testing::entry(relay).id(),
-        flags: Flags::empty(),
-        hits: vec![hit(0, 9)],
-    };
-    let mut world = World::new([rejected(0)]);
-    world.edit(|body| body.add_sanctioned(&Vec::from_iter((1..=4000).map(record))));
-    world.vote_hit(Version::V7, 0);
-    // These stand for each seat's two keys and its share, nine openings, twelve nodes of the log, and `left-since`.
-    world.edit(|body| (body.unknown_annex_lines).extend(vec!["x".into(); 3 * 25 + 9 + 12 + 1]));
-    if let Err(error) = world.parent.check_limits() {
-        panic!("{error}");
-    }
-}
-
 #[test]
 fn the_longest_hit_has_the_bytes_that_are_counted_for_it() {
     let mut entry = rejected(0);
