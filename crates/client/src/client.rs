@@ -240,9 +240,13 @@ impl Client {
     /// Holds a verified document. It comes into use with the next save.
     pub(crate) fn adopt(&self, document: LeanDocument) {
         // It may have been verified before another download brought the news.
-        if self.held().trust.voids(document.body()) {
-            return;
+        if !self.held().trust.voids(document.body()) {
+            self.hold(document);
         }
+    }
+
+    /// The same, whatever the newest list says of its period.
+    pub(crate) fn hold(&self, document: LeanDocument) {
         let clock = &self.0.settings.clock;
         clock.handle_verified(self.schedule(), document.period());
         let mut held = self.held();

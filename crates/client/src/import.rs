@@ -1,7 +1,7 @@
 //! Taking a list that was carried in by hand.
 
 use lanternway_format::{
-    AgeError, DocumentId, ParseError, Period, Trust, UnverifiedLean, VerifyError,
+    AgeError, DocumentId, LeanDocument, ParseError, Period, Trust, UnverifiedLean, VerifyError,
 };
 
 use crate::{Client, FileError};
@@ -100,6 +100,30 @@ impl Client {
             period,
             is_new: true,
         })
+    }
+
+    /// Holds a whole list of a period that only the newest list calls void, if a quorum of authorities use one of it.
+    ///
+    /// The voiding was then undone. Such a quorum could as well sign the newest list's child, which is taken anyway.
+    /// It asks them directly, so it is only for a relay's agent, which has nothing to hide from them.
+    #[doc(hidden)]
+    pub async fn take_if_voiding_is_undone(&self, list: &LeanDocument) {
+        let is_confirmed = self.driven(self.is_used_by_a_quorum(list.period())).await;
+        let (mut trust, lists) = (
+            Trust::of_server(self.network().clone()),
+            self.held().lists.clone(),
+        );
+        (lists.current.iter().chain(&lists.next)).for_each(|held| trust.learn(held));
+        if is_confirmed
+            && lists.newest_period() < Some(list.period())
+            && let Ok(list) = trust.verify((**list).clone())
+        {
+            self.hold(list);
+            self.held().name_newest();
+            // The next save reports any failure.
+            let _ = self.store_import().await;
+            self.0.new_sources.notify_one();
+        }
     }
 
     async fn store_import(&self) -> Result<(), FileError> {

@@ -147,6 +147,7 @@ impl Documents {
 
     /// The list in use, fetched now.
     pub async fn refresh(&self) -> Option<Directory> {
+        self.catch_up_with_an_undoing().await;
         let refresh = match self.client.refresh().await {
             Err(RefreshError::NoList(error)) if error.clock.is_some() => {
                 if let Some(wrong) = self.correct_clock(error.clock, error.clock_settled) {
@@ -157,6 +158,22 @@ impl Documents {
             refresh => refresh,
         };
         Some(refresh.ok()?.directory)
+    }
+
+    /// The held list may name a voiding that was undone since, and the client would then refuse every true list.
+    ///
+    /// The network file can't settle that, as it may just be older than the voiding. The authorities are asked only once a
+    /// cache has shown a list of such a period, so a voiding that stands costs them nothing.
+    async fn catch_up_with_an_undoing(&self) {
+        let network = self.client.network();
+        let present = network.schedule().period_at(self.client.now());
+        if self.client.trust().is_void(present)
+            && !network.is_void(present)
+            && let Some(held) = self.client.lists().pop()
+            && let Some(list) = crate::missed::fetch(&self.client, &held, present).await
+        {
+            self.client.take_if_voiding_is_undone(&list).await;
+        }
     }
 
     /// Follows the lists, and their annexes as soon as `annex_is_wanted`.
@@ -201,8 +218,15 @@ impl Documents {
                 self.missed.lock().await.clear();
             }
         };
+        let undoings = async {
+            loop {
+                self.catch_up_with_an_undoing().await;
+                tokio::time::sleep(period / 4).await;
+            }
+        };
         tokio::select! {
             never = following => never,
+            never = undoings => never,
             never = forgetting => never,
             never = annexes => never,
         }
@@ -293,6 +317,7 @@ impl Documents {
 #[cfg(test)]
 mod tests {
     use lanternway_format::testing::{self, TestNetwork};
+    use lanternway_format::{ToldTime, VoidPeriods};
     use lanternway_net::wire;
     use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
     use tokio::net::TcpListener;
@@ -394,5 +419,87 @@ mod tests {
             _ = timeout(3 * PERIOD, newest.changed()) => {}
         }
         assert_eq!(documents.newest().unwrap().id(), list.id());
+    }
+
+    /// The authority in this seat gives `list` to whoever asks, and signs that it uses the one of `in_use`.
+    async fn testify(
+        server: &TcpListener,
+        net: &TestNetwork,
+        seat: usize,
+        list: &Document,
+        in_use: Period,
+    ) -> std::io::Result<()> {
+        let (mut stream, mut head) = (BufReader::new(server.accept().await?.0), String::new());
+        while stream.read_line(&mut head).await? > 2 {}
+        let (time, lead_s) = (system_time(), 0);
+        let body = match head.split_once(wire::TESTIMONY_PREFIX) {
+            Some((_, nonce)) => {
+                let told = ToldTime {
+                    time,
+                    lead_s,
+                    in_use,
+                };
+                told.sign(
+                    &net.network,
+                    &net.signers[seat],
+                    &nonce[..64].parse().unwrap(),
+                )
+            }
+            None => lanternway_codec::encode_lean(None, &list.lean()),
+        };
+        let (name, period, length) = (wire::PERIOD, list.period(), body.len());
+        let head =
+            format!("HTTP/1.1 200 -\r\n{name}: {period}\r\ncontent-length: {length}\r\n\r\n");
+        stream.write_all(&[head.as_bytes(), &body].concat()).await
+    }
+
+    /// The agent holds list 100, which voids all that follow. In period 120 each server offers a list of that, and all
+    /// but `dissenters` authorities use it. Gives the newest period that the agent then holds.
+    async fn after_sleeping_into_a_voiding(dissenters: impl Fn(&Trust) -> usize) -> Option<Period> {
+        let (mut servers, hour) = (Vec::new(), Duration::from_secs(3600));
+        for _ in 0..9 {
+            servers.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
+        }
+        let net = TestNetwork::with(system_time() - 119 * hour - hour / 4, hour, |file| {
+            for (member, server) in file.authorities.iter_mut().zip(&servers) {
+                member.url = format!("http://{}", server.local_addr().unwrap());
+            }
+        });
+        let [mut held, later] =
+            [100, 120].map(|it| net.body(Period(it), None, vec![testing::entry(0)]));
+        let (first, last) = (Period(101), Period(9000));
+        (held.voidings.0).insert(VoidPeriods { first, last }, held.height);
+        let (held, later) = (net.sign(held), net.sign(later));
+        for (seat, server) in servers.into_iter().enumerate() {
+            let in_use = if seat < dissenters(&net.trust()) {
+                &held
+            } else {
+                &later
+            }
+            .period();
+            let (net, later) = (net.clone(), later.clone());
+            tokio::spawn(async move {
+                loop {
+                    let _ = testify(&server, &net, seat, &later, in_use).await;
+                }
+            });
+        }
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("document-100"), held.text()).unwrap();
+        let documents = Documents::open(net.network.clone(), Some(folder.path().into())).unwrap();
+        documents.refresh().await;
+        documents.newest_period()
+    }
+
+    #[tokio::test]
+    async fn an_agent_that_has_missed_the_undoing_of_a_voiding_takes_the_list_that_a_quorum_uses() {
+        let newest = after_sleeping_into_a_voiding(|trust| 9 - trust.committee().quorum());
+        assert_eq!(newest.await, Some(Period(120)));
+    }
+
+    #[tokio::test]
+    async fn an_agent_with_an_old_file_takes_no_void_list_on_the_word_of_fewer() {
+        let newest = after_sleeping_into_a_voiding(|trust| 10 - trust.committee().quorum());
+        assert_eq!(newest.await, Some(Period(100)));
     }
 }
