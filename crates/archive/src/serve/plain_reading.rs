@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::time::Instant;
 
+use super::again::repeatable;
 use super::routes::Route;
 use crate::follow::{Shared, Want};
 
@@ -29,7 +31,7 @@ const RELAYS: u32 = 6;
 struct Scene {
     /// By period.
     lists: BTreeMap<u64, Document>,
-    shared: Shared,
+    shared: Arc<Shared>,
     folder: TempDir,
 }
 
@@ -63,7 +65,7 @@ impl Scene {
         let shared = Shared::open(folder.path(), net.network.clone(), Vec::new()).unwrap();
         Self {
             lists,
-            shared,
+            shared: shared.into(),
             folder,
         }
     }
@@ -319,6 +321,25 @@ fn a_table_with_a_hole_comes_once_every_source_has_denied_it_and_says_what_it_la
         let reply = scene.get(&format!("/v1/totals.csv{query}"));
         assert_eq!(reply.headers()["lanternway-missing"], missing);
     }
+}
+
+/// Strangers who read no replies have a long one made again, and it is broken off if it has changed.
+#[test]
+#[should_panic(expected = "the table has changed under its reader")]
+fn a_table_with_a_hole_is_made_again_as_it_was_once_that_is_filled() {
+    let (scene, hole) = (Scene::new(), [511, 512]);
+    scene.add(CHAIN.into_iter().filter(|it| !hole.contains(it)));
+    scene.deny(|_| true);
+    let route = Route::of(&"/v1/totals.csv".parse().unwrap()).unwrap();
+    let work = repeatable(scene.shared.clone(), move |it| route.answer(it));
+    let first = work.clone()();
+    assert_eq!(first.status(), 200);
+    assert_eq!(work.clone()().body(), first.body());
+    scene.add(hole);
+    assert!(
+        work().body() == first.body(),
+        "the table has changed under its reader"
+    );
 }
 
 #[test]

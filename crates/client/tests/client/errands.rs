@@ -29,6 +29,8 @@ struct Log {
     withholding: Vec<SocketAddr>,
     /// They never say whether they have connected.
     stalling: Vec<SocketAddr>,
+    /// Somebody with another key answers there.
+    taken: Option<SocketAddr>,
     /// Whether each has another key than any list has, and whether no path can be built.
     are_rekeyed: bool,
     are_paths_dead: bool,
@@ -54,8 +56,11 @@ impl Relays {
             log.reached.push(guard);
             return Ok(Some(server));
         }
-        let guard = guards.into_iter().find(is_up).ok_or(ErrandError::NoGuard)?;
-        let (at, wrong) = (guard.addresses()[0], PublicKey([9; 32]));
+        let wrong = PublicKey([9; 32]);
+        let passes = |at| log.taken != Some(at) || errand.accept(at, &wrong).is_ok();
+        let guard = (guards.into_iter()).find(|it| is_up(it) && passes(it.addresses()[0]));
+        let guard = guard.ok_or(ErrandError::NoGuard)?;
+        let at = guard.addresses()[0];
         if guard.onion_key().is_some() {
             assert_eq!(errand.accept(at, &wrong), Err(ErrandError::OtherGuard(at)));
         }
@@ -363,6 +368,21 @@ async fn guards_that_have_new_keys_still_run_errands() {
                 .reached()
                 .iter()
                 .all(|guard| it.guards.contains(guard))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an impostor ran the errand; the client has a map: true")]
+async fn an_impostor_at_the_first_guards_address_gets_no_errand() {
+    for proves_keys in [false, true] {
+        let it = Sleeper::new(proves_keys).await;
+        it.relays.log.lock().unwrap().taken = Some(it.guards[0]);
+        it.publish(300, proves_keys, &[]);
+        it.client.refresh().await.unwrap();
+        assert!(
+            !it.relays.reached().contains(&it.guards[0]),
+            "an impostor ran the errand; the client has a map: {proves_keys}"
         );
     }
 }

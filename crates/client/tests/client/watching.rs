@@ -368,6 +368,28 @@ async fn a_client_that_has_slept_repeats_nothing_that_it_sent_before() {
     }
 }
 
+/// The address changes just before the list comes. See `docs/proven-limits.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a question came from both addresses")]
+async fn a_client_whose_address_changes_in_a_watch_repeats_nothing_that_it_sent_before() {
+    let stage = Stage::new(PERIOD, FALLBACK..FALLBACK + 4);
+    let caches = [0, 1, 2, 3].map(|number| cache(number, true));
+    let [old, new] = [100, 101].map(|period| stage.list(period, &caches, 0..9));
+    let published = stage.top_of(101) + 25 * SECOND;
+    let servers = Servers::new(&stage, [Honest; 4], Honest, &old, &new, published);
+    let client = stage.client().transport(Wires(servers.clone()));
+    let client = client.holding(old).build().unwrap();
+    tokio::spawn(client.clone().follow());
+    stage.sleep_until(published - ROUND_TRIP).await;
+    let before = std::mem::take(&mut *servers.repeated.lock().unwrap());
+    stage.sleep_until(published + POLL).await;
+    assert_eq!(client.newest_period(), Some(Period(101)));
+    assert!(
+        before.is_disjoint(&servers.repeated.lock().unwrap()),
+        "a question came from both addresses"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 #[ignore = "long"]
 async fn swamped_fallbacks_keep_no_client_from_its_guards() {

@@ -285,3 +285,31 @@ fn what_root_makes_in_a_services_mirror_is_the_services() {
         assert_eq!(owner, 4001, "{made}");
     }
 }
+
+/// A download resumes only while new clients start from the same snapshot.
+#[test]
+#[should_panic(expected = "the snapshot was replaced in period 25")]
+fn a_snapshot_can_be_resumed_after_24_periods() {
+    use lanternway_format::testing::{TestNetwork, entry};
+    let (clock, hour) = (
+        lanternway_net::Clock::system(),
+        std::time::Duration::from_hours(1),
+    );
+    let test = TestNetwork::new(clock.now() - hour * 25, hour);
+    let root = tempfile::tempdir().unwrap();
+    let mut folder = Folder::open(root.path(), &test.network).unwrap();
+    let (archive, worker) = Archive::open_stepped(&folder.history(), &test.network, clock).unwrap();
+    let mut parent = None;
+    for period in [1, 24, 25].map(Period) {
+        let list = test.sign(test.body(period, parent.as_ref(), vec![entry(0)]));
+        archive.insert(parent.insert(list).clone()).unwrap();
+        worker.catch_up();
+        let published = folder.publish(&archive).unwrap().unwrap();
+        assert_eq!(published.period, period);
+        assert_eq!(
+            published.snapshot_period,
+            Period(1),
+            "the snapshot was replaced in period {period}"
+        );
+    }
+}

@@ -261,6 +261,22 @@ fn a_line_that_is_too_thin_for_the_votes_ends_the_leave_to_reboot() {
 }
 
 #[test]
+#[should_panic(expected = "the thin line was counted")]
+fn so_does_a_line_that_has_grown_as_thin_since_the_last_round() {
+    let is_called_safe = |thin_from| {
+        let plan = Plan {
+            thin_lines: Hosts::from_iter([1]),
+            thin_factor: 400,
+            thin_from,
+            ..plan(1)
+        };
+        status_when_asked(&plan).may_reboot().is_ok()
+    };
+    assert!(!is_called_safe(Duration::ZERO));
+    assert!(!is_called_safe(after(20)), "the thin line was counted");
+}
+
+#[test]
 fn a_link_that_was_slow_under_the_votes_counts_again_only_after_the_next_round() {
     let scene = Scene::new();
     let (schedule, peer) = (scene.net.network.schedule(), scene.net.signers[3].identity);

@@ -493,6 +493,25 @@ async fn a_proved_prober_is_spared_beside_any_number_of_false_ones_and_from_the_
     }
 }
 
+/// It knows as little of an authority that has just begun to probe from a new address.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the first probe may be dropped")]
+async fn a_prober_is_spared_by_a_cache_that_starts_in_a_crowd_with_an_empty_folder() {
+    let (prober, probers) = (
+        [198, 51, 100, 1],
+        Probers::new(IDENTITY, ProberHosts::new()),
+    );
+    let cache = Port::with(|it| it.with_key(server_key()).tested_by(probers));
+    let odds_in_a_crowd = async || {
+        queue_on_streams(&cache, |it| [127, 128 | it as u8, (it >> 8) as u8, 1]).await;
+        cache.1.lock().unwrap().of(prober.into())
+    };
+    let at_first = odds_in_a_crowd().await;
+    cache.ask(prober, cache.test_with_pass(0, IDENTITY)).await;
+    assert_eq!(odds_in_a_crowd().await, 1.0);
+    assert_eq!(at_first, 1.0, "the first probe may be dropped");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_connections_narrows_only_its_own_door_and_that_opens_once_it_ends() {
     const NEIGHBOUR: [u8; 4] = [127, 3, 0, 2];

@@ -259,8 +259,9 @@ impl Simulation<'_> {
         let time = Duration::from_secs_f64(sent as f64 * PACKET_OVERHEAD / LINK_BYTES_A_SECOND);
         for (free_at, host) in self.lines.free_at.iter_mut().zip([from, to]) {
             if sent > 0 && self.facts.is_honest(host) {
-                let slower = if self.facts.plan.thin_lines.contains(host) {
-                    self.facts.plan.thin_factor
+                let plan = self.facts.plan;
+                let slower = if plan.thin_lines.contains(host) && now >= plan.thin_from {
+                    plan.thin_factor
                 } else {
                     1
                 };

@@ -71,6 +71,26 @@ async fn a_reply_that_falls_silent_is_resumed_on_a_new_connection_after_one_wait
     assert!(began.elapsed().as_secs() < 15, "{:?}", began.elapsed());
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the silence ended the visit")]
+async fn a_connection_that_falls_silent_before_the_first_byte_is_replaced() {
+    let scene = Scene::new(&[]);
+    scene.publish(100);
+    scene.net.a.state().cut = Some(Cut {
+        after_bytes: 0,
+        record_bytes: 1,
+        is_silent: true,
+    });
+    let mend = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        scene.net.a.state().cut = None;
+    };
+    let client = scene.from(&[A]).build().unwrap();
+    let (first, ()) = tokio::join!(client.refresh(), mend);
+    assert_eq!(outcome(&client.refresh().await.unwrap()).0, 100);
+    first.expect("the silence ended the visit");
+}
+
 /// The mirror's reply to a range past the end would be taken for more of the file.
 #[tokio::test(start_paused = true)]
 async fn a_file_that_ends_with_a_piece_is_not_asked_for_beyond_its_end() {

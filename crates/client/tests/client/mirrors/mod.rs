@@ -227,6 +227,40 @@ async fn a_new_process_resumes_a_snapshot_in_a_later_period() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deltas began again")]
+async fn a_new_process_resumes_deltas() {
+    let (scene, state) = (Scene::new(&[]), tempfile::tempdir().unwrap());
+    let client = || (scene.from(&[A]).state_dir(state.path())).holding(scene.list(88));
+    scene.publish(100);
+    let length = scene.net.a.state().files["v1/list/100/list-12.bin"].len();
+    scene.net.a.state().breaks_at = Some(length * 2 / 3);
+    client().build().unwrap().refresh().await.unwrap_err();
+    scene.net.a.state().breaks_at = None;
+    let got = refresh(client()).await;
+    assert_eq!(outcome(&got), (100, Via::Delta));
+    assert!(
+        got.report.wire_bytes < length as u64,
+        "the deltas began again"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a snapshot came after 97 periods")]
+async fn a_client_that_is_over_96_periods_behind_gets_deltas() {
+    let (scene, mut history) = (Scene::new(&[]), Vec::<Document>::new());
+    for period in [3, 4, 100].map(Period) {
+        let (test, entries) = (&scene.world.test, (0..600).map(entry).collect());
+        history.push(test.sign(test.body(period, history.last(), entries)));
+    }
+    scene.net.a.publish(&history, 100, 100);
+    for held in history[..2].iter().rev() {
+        let got = refresh(scene.from(&[A]).holding(held.clone())).await;
+        let lag = got.directory.period().0 - held.period().0;
+        assert_eq!(got.via, Via::Delta, "a snapshot came after {lag} periods");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_path_that_breaks_each_connection_only_slows_a_snapshot() {
     let scene = Scene::new(&[]);
     scene.publish(100);
