@@ -1395,7 +1395,7 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [A stranger can have every delta kept](bugs/a-stranger-can-have-every-delta-kept.md).
 - [An open quote in a list of tags failed a library's assertion](bugs/an-open-quote-failed-a-librarys-assertion.md).
 - [An undone voiding stranded servers that got the file late](bugs/an-undone-voiding-stranded-late-servers.md).
-- [An undone voiding strands an agent that missed the undoing](bugs/an-undone-voiding-strands-an-agent.md).
+- [An undone voiding stranded an agent that missed the undoing](bugs/an-undone-voiding-strands-an-agent.md).
 - [Calling sources away wasted a full link](bugs/calls-wasted-a-full-link.md).
 - [Early cuts ended a mirror's visit](bugs/early-cuts-ended-a-mirrors-visit.md).
 - [Old parity brought back gutted votes](bugs/old-parity-brought-back-gutted-votes.md).

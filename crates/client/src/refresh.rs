@@ -6,7 +6,7 @@ use std::time::Duration;
 use lanternway_files::config::FileError;
 use lanternway_format::{AgeError, AnyDocument, DocumentId, Form, Period, STALE_PERIODS};
 use lanternway_net::seal::Hint;
-use lanternway_net::time::{Instant, sleep};
+use lanternway_net::time::{Instant, sleep, timeout};
 
 use crate::path_guards::FIRST_GUARDS;
 use crate::time::Moment;
@@ -28,6 +28,19 @@ use lanternway_download::{
 const MAX_RESUMPTIONS: usize = 3;
 /// A server that turns a client away does so at once, and one that hangs up later has waited for it.
 const MAX_HANG_UP_DELAY: Duration = Duration::from_secs(5);
+
+/// Runs `work`, and tells whether this process stood still meanwhile, for as long as a server may wait for it.
+async fn noting_pauses<T>(work: impl Future<Output = T>) -> (T, bool) {
+    let (mut work, mut was_paused) = (std::pin::pin!(work), false);
+    loop {
+        let awake = Instant::now();
+        let done = timeout(MAX_HANG_UP_DELAY, &mut work).await;
+        was_paused |= awake.elapsed() > 2 * MAX_HANG_UP_DELAY;
+        if let Ok(done) = done {
+            return (done, was_paused);
+        }
+    }
+}
 
 /// What a refresh that left a usable list did.
 #[derive(Debug)]
@@ -72,10 +85,14 @@ impl Client {
         let _turn = self.turns().begin();
         let present = || self.present_try();
         let (began, first) = (self.0.settings.clock.moment(), present());
-        let (mut via, mut report) = self.download_from_any(first, None).await;
+        let download = self.download_from_any(first, None);
+        let ((mut via, mut report), was_paused) = match self.0.settings.only {
+            Some(_) => noting_pauses(download).await,
+            None => (download.await, false),
+        };
         let mut tries_left = match self.has_broken_off(&report) {
             true => MAX_RESUMPTIONS,
-            false => self.has_idled_out(&report, began).into(),
+            false => self.has_idled_out(&report, began, was_paused).into(),
         };
         while tries_left > 0 {
             let (later_via, later) = self.download_from_any(present(), None).await;
@@ -133,15 +150,19 @@ impl Client {
             && report.faults.last().is_some_and(is_links)
     }
 
-    /// Whether the user's own server may have hung up only because the client slept before it had asked.
-    fn has_idled_out(&self, report: &Report, began: Moment) -> bool {
+    /// Whether the user's own server may have hung up, or seemed silent, only because the client slept before it had asked.
+    fn has_idled_out(&self, report: &Report, began: Moment, was_paused: bool) -> bool {
         let settings = &self.0.settings;
         let servers = settings.only.as_deref().unwrap_or_default();
-        let is_hang_up =
-            |it: &Fault| servers.contains(&it.cache) && matches!(it.offence, Offence::Http(_));
+        let took = began.instant.elapsed() + settings.clock.slept_since(began);
+        let may_be_ours = |it: &Fault| match it.offence {
+            Offence::Http(_) => took > MAX_HANG_UP_DELAY,
+            Offence::Slow(_) => was_paused,
+            _ => false,
+        };
         report.outcome == Outcome::Exhausted
-            && report.faults.last().is_some_and(is_hang_up)
-            && began.instant.elapsed() + settings.clock.slept_since(began) > MAX_HANG_UP_DELAY
+            && (report.faults.last())
+                .is_some_and(|it| servers.contains(&it.cache) && may_be_ours(it))
     }
 
     /// A download of the list in use. While an expiry is disputed it is for the next, so that many servers are heard.

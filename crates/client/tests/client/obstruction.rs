@@ -360,3 +360,30 @@ async fn an_only_server_that_hangs_up_late_is_asked_once_more() {
         assert_eq!(period.is_some(), has_list, "{delay_s} s");
     }
 }
+
+/// Its timers end a long pause before it reads anything, so the server seems to have been silent.
+#[tokio::test(start_paused = true)]
+async fn an_only_server_that_was_silent_is_asked_once_more_only_after_the_clients_own_pause() {
+    for (pause_s, has_list) in [(0, false), (30, true)] {
+        let stage = Stage::new(HOUR, 10..11);
+        let (content, now) = (holding(&[&stage.list(100, &[], 0..9)]), stage.now());
+        let back_at = tokio::time::Instant::now() + 20 * SECOND;
+        stage.put(10, move |call| {
+            let content = content.clone();
+            async move {
+                if tokio::time::Instant::now() < back_at {
+                    std::future::pending::<()>().await;
+                }
+                answer(call, 10, now, content, NO_QUEUE).await
+            }
+        });
+        let client = stage.client().only(url(10).parse().unwrap());
+        let pause = async {
+            tokio::time::sleep(SECOND).await;
+            tokio::time::advance(pause_s * SECOND).await;
+        };
+        let client = client.build().unwrap();
+        let ((period, _), ()) = tokio::join!(refresh(&client), pause);
+        assert_eq!(period.is_some(), has_list, "{pause_s} s");
+    }
+}
