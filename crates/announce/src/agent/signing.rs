@@ -45,8 +45,10 @@ pub(super) struct Order {
     pub later_lead_s: u32,
     /// What that was when it last signed.
     signed_lead_s: u32,
-    /// Above each revision that its key is known to have signed.
+    /// Above each revision that it has signed.
     least: u32,
+    /// Above each one of another command that it has found it may pass.
+    passing: u32,
     /// The first that it signed.
     first: Option<u32>,
     /// Those that it has signed since its last receipt.
@@ -135,7 +137,7 @@ impl Agent {
             .filter(|_| self.memory().acknowledged.is_none());
         let passed = credible.max().max(shown.filter(|it| *it >= own));
         let above = passed.map_or(0, |it| it.saturating_add(1));
-        self.order.least = self.order.least.max(above);
+        self.order.passing = self.order.passing.max(above);
         passed.is_some()
     }
 
@@ -233,10 +235,25 @@ impl Agent {
         self.order.start = earlier.or(Some(start));
         if self.memory().acknowledged.is_none() {
             (self.order).add_earlier_voidings(self.trust.network().schedule(), told);
+            self.forget_outdated_verdicts(heard.time);
         }
         self.clock.set(heard.time);
         self.unreached = heard.unreached;
         Ok(heard.time)
+    }
+
+    /// Without a receipt, it dates farewells by its clock, which a voiding or a pause may have outdated before the list
+    /// came. The time is asked before each signature, so none rests on a verdict that this hasn't let stand.
+    fn forget_outdated_verdicts(&mut self, told: AuthoritiesTime) {
+        let margin_s = self.margin_s();
+        let was_right = self.clock.now().is_some_and(|own| {
+            own.revision.abs_diff(told.revision) <= margin_s
+                && own.time.as_secs().abs_diff(told.time.as_secs()) <= margin_s.into()
+        });
+        if !was_right {
+            self.order.passing = 0;
+            self.remember(|it| it.sighting = None);
+        }
     }
 
     async fn ask_committee(&self) -> Result<time::Heard, NoReceipt> {
@@ -249,7 +266,8 @@ impl Agent {
     ) -> Result<SignedDescriptor, RelayCertificateError> {
         let margin = AuthoritiesTime::margin(self.trust.network().schedule());
         let next = (self.memory().acknowledged).map_or(0, |it| it.saturating_add(1));
-        let least = self.order.least.max(self.wanted.profile.revision).max(next);
+        let least = self.order.least.max(self.order.passing);
+        let least = least.max(self.wanted.profile.revision).max(next);
         let revision = (self.order.leap.or(self.rank())).map_or(least, |it| it.max(least));
         // The revision to pass was signed a moment ago, or by faster clocks. If it is further ahead, the key counts on.
         let wait = Some(now.until(revision)).filter(|it| *it <= margin + Duration::from_secs(1));

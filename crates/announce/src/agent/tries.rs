@@ -120,7 +120,11 @@ impl Agent {
                 height: acknowledgement.receipt.batch.height,
                 revision: None,
             };
-            self.remember(|it| it.sighting = it.sighting.or(Some(sighting)));
+            self.remember(|it| {
+                let kept = it.sighting.get_or_insert(sighting);
+                // A repeat gets a receipt without the time being told. From now on, that receipt dates farewells.
+                kept.revision.take_if(|_| it.acknowledged.is_none());
+            });
             let coverage = self.coverage(acknowledgement.listed_from);
             self.first_coverage.get_or_insert(coverage);
             self.promised = Some(signed.descriptor().clone());

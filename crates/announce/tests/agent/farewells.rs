@@ -381,14 +381,30 @@ async fn after_a_slow_start_it_takes_no_lead_from_its_file() {
 
 /// An agent whose authorities have a voiding 20 s after its start and then follow this script, and those.
 fn agent_across_a_voiding(before: &World, script: fn(u16, i64) -> Answer) -> (Agent, World) {
+    agent_told_late(before, script, Duration::ZERO)
+}
+
+/// The same, if its questions for the time are refused for so long after the voiding.
+fn agent_told_late(
+    before: &World,
+    script: fn(u16, i64) -> Answer,
+    late: Duration,
+) -> (Agent, World) {
     let mut after = before.clone();
     (after.script, after.lead_s) = (script, LEAD_S as u32);
     let (earlier, later) = (before.clone(), after.clone());
     let description = testing::descriptor(0, system_time()).into();
-    let agent = mock::bare_agent(&before.net, description, move |seat, path, body| {
-        let is_early = earlier.start.1.elapsed() < 20 * SECOND;
-        if is_early { &earlier } else { &later }.reply(seat, path, body)
-    });
+    let agent = mock::bare_agent(
+        &before.net,
+        description,
+        move |seat, path, body| match earlier.start.1.elapsed().checked_sub(20 * SECOND) {
+            None => earlier.reply(seat, path, body),
+            Some(since) if since < late && mock::time_question(path).is_some() => {
+                Some(mock::refusal(503))
+            }
+            Some(_) => later.reply(seat, path, body),
+        },
+    );
     (agent, after)
 }
 
@@ -398,4 +414,66 @@ async fn a_receipt_allows_only_the_lead_that_had_been_told_when_it_signed() {
     let (agent, after) = agent_across_a_voiding(&world_with(|_, _| BUSY, 0), |_, _| GOOD);
     assert!(!stands_down(agent, || None).await);
     assert_eq!(after.signed(), [0]);
+}
+
+/// The seconds of a farewell from just after that voiding. By a clock from before, it is ahead of the time.
+const AFTER_VOIDING_S: i64 = LEAD_S + 20;
+
+/// The list with that farewell reaches the agent before the new time does, and would be early enough to clear it.
+async fn assert_yields_though_told_late(script: fn(u16, i64) -> Answer, late: Duration) {
+    let before = world_with(|_, _| BUSY, 0);
+    let list = showing(&before, 7, AFTER_VOIDING_S, false);
+    let list = after_voiding(&before, &list, Period(65), 1);
+    let (agent, after) = agent_told_late(&before, script, late);
+    let newest = || (after.start.1.elapsed() >= 20 * SECOND).then(|| list.clone());
+    let report = |event: Event<'_>| match event {
+        Event::Failed { .. } | Event::Acknowledged(..) => ControlFlow::Continue(()),
+        other => ControlFlow::Break(format!("{other:?}")),
+    };
+    let outcome = agent.run_within(3 * mock::PERIOD, newest, report).await;
+    assert!(after.signed().iter().all(|it| *it < AFTER_VOIDING_S));
+    assert_eq!(outcome.unwrap(), "Withdrawn(Period(7))");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_comes_before_the_new_time_does_not_clear_a_farewell() {
+    assert_yields_though_told_late(known::<AFTER_VOIDING_S>, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_that_comes_before_the_new_time_does_not_lift_it_over_a_farewell() {
+    assert_yields_though_told_late(known::<AFTER_VOIDING_S>, mock::PERIOD).await;
+}
+
+/// Its origin repeats a receipt from before the farewell.
+#[tokio::test(start_paused = true)]
+async fn a_receipt_that_comes_before_the_new_time_does_not_clear_a_farewell() {
+    assert_yields_though_told_late(|_, _| GOOD, mock::PERIOD).await;
+}
+
+/// By a clock that has stood still, the farewell is ahead.
+#[tokio::test(start_paused = true)]
+async fn a_list_that_comes_first_after_an_uncounted_pause_does_not_clear_a_farewell() {
+    let world = world_with(known::<60>, 0);
+    let list = showing(&world, 7, 60, false);
+    let newest = || {
+        (world.start.1.elapsed() >= SECOND).then(|| {
+            *world.unnoticed.lock().unwrap() = 2 * mock::PERIOD;
+            list.clone()
+        })
+    };
+    assert!(stands_down(world.agent(0), newest).await);
+}
+
+/// A known limit. It hears just what it would if it had started an hour after the farewell.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it undid the farewell")]
+async fn an_agent_that_is_first_told_the_time_by_clocks_that_are_ahead_yields_to_a_farewell() {
+    let yields = async |ahead_s| {
+        let mut world = world_with(known::<30>, 0);
+        world.ahead_s = [Some(ahead_s); 9];
+        yields_in(world, 30).await
+    };
+    assert!(yields(0).await, "the control failed");
+    assert!(yields(3600).await, "it undid the farewell");
 }
