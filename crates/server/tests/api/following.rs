@@ -420,3 +420,25 @@ async fn a_cache_that_has_missed_the_undoing_of_a_voiding_takes_the_true_lists()
     .await;
     following.abort();
 }
+
+#[tokio::test]
+#[ignore = "long"]
+async fn a_cache_with_a_slow_clock_does_not_keep_fetching_the_list_that_it_refuses() {
+    let ((listener, between), upstream) = (listener().await, free_address());
+    let test = network_at(14, |file| authorities_at(between, file));
+    let ahead = chain(&test, [34], relays(300));
+    let source = Host::closed(upstream, &test, &ahead, Limits::default());
+    source.gate.open();
+    let snapshot_bytes = fetch(upstream, "/v1/next/0").await.body().len();
+    let link = Arc::new(Between::default());
+    let passing = tokio::spawn(link.clone().serve(listener, upstream));
+    let cache = Host::closed(free_address(), &test, &[], Limits::default());
+    let following = follow(&test, &cache);
+    let sent = || link.sent_bytes.load(Ordering::Relaxed) / snapshot_bytes;
+    eventually("it is sent the list", async || sent() > 0).await;
+    sleep(Duration::from_secs(6)).await;
+    following.abort();
+    passing.abort();
+    // Each of its ways of asking may have begun before the first refusal.
+    assert!(snapshot_bytes > 1000 && sent() <= 4, "{} times", sent());
+}
