@@ -125,7 +125,7 @@ fn question(dice: &Dice) -> Question {
         form: dice.pick(&[Form::List, Form::Map]),
         takes_steps: dice.chance(0.3),
         goal: dice.chance(0.4).then(|| period(dice)),
-        wants_base: true,
+        wants_base: dice.chance(0.5),
     };
     Agreement::dangerously_unsealed(&server_key().public(), dice.bytes()).seal(&ask)
 }
