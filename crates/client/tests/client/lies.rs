@@ -467,6 +467,19 @@ fn caches_that_all_trickle_at_two_kilobytes_show_a_new_client_to_twelve_servers(
 }
 
 #[test]
+#[should_panic(expected = "held for")]
+fn caches_that_trickle_and_then_fall_silent_hold_a_new_client_for_under_two_minutes() {
+    for (bytes_per_s, silent_from_s) in [(8000, 22), (12_000, 13)] {
+        let mut net = Net::without_guards(&[Fading(bytes_per_s, silent_from_s * SECOND); 22]);
+        (net.fallbacks, net.listed) = ((0..8).collect(), (4..22).collect());
+        (net.policy, net.pulls, net.authorities) = (Policy::TUNNELLED, false, Some(Honest));
+        let run = net.cold(0);
+        assert_eq!(run.report.outcome, Outcome::Current);
+        assert!(run.took < 120 * SECOND, "held for {:?}", run.took);
+    }
+}
+
+#[test]
 fn a_false_promise_of_a_shorter_line_costs_no_place_at_another_guard() {
     let long = Queued(6 * SECOND);
     let beside = |first| Net::of(&[first, long, long, long]).download(Some(LARGE_BASE), 0);

@@ -32,6 +32,8 @@ pub enum Conduct {
     Stalling,
     /// Sends true bytes, this many a second on each connection.
     Trickling(usize),
+    /// The same until this time. Then its pulls stop, and it is swamped.
+    Fading(usize, Duration),
     /// Announces 2 MiB, and sends 26 KiB a second.
     Dripping,
     /// The same, and claims that it leads to this period.
@@ -84,6 +86,10 @@ impl Conduct {
         }
     }
 
+    pub(super) fn has_faded(self, now: Duration) -> bool {
+        matches!(self, Self::Fading(_, end) if end <= now)
+    }
+
     pub(super) fn withholds(self) -> bool {
         matches!(self, Self::Stalling | Self::Overdue(_) | Self::Luring(_))
     }
@@ -105,7 +111,7 @@ impl Conduct {
     /// How much it sends in each round trip, if it holds back.
     pub(super) fn trickle_bytes(self) -> Option<usize> {
         match self {
-            Self::Trickling(rate) => Some(rate / 5),
+            Self::Trickling(rate) | Self::Fading(rate, _) => Some(rate / 5),
             Self::Dripping | Self::DrippingAs(_) => Some(26 * 1024 / 5),
             Self::Dribbling => Some(600 / 5),
             _ => None,

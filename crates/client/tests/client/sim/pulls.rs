@@ -66,6 +66,14 @@ impl Wire<'_> {
         let (period, body) = self.content(conduct, held);
         match conduct {
             Conduct::Silent => return,
+            _ if self
+                .net
+                .conducts
+                .get(number)
+                .is_some_and(|it| it.has_faded(self.now)) =>
+            {
+                return;
+            }
             Conduct::Down => {
                 let refused = HttpError::Connect(ErrorKind::ConnectionRefused.into());
                 return self.tell(self.now + round_trip, id, Event::Failed(refused.into()));

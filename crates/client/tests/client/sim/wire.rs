@@ -91,6 +91,7 @@ impl<'a> Wire<'a> {
                 Some((id, Step::Send(body, window, conduct))) => {
                     self.send_flight(id, body, window, conduct)
                 }
+                Some((_, Step::Pump(_, conduct))) if conduct.has_faded(self.now) => {}
                 Some((id, Step::Pump(body, conduct))) => self.pump(id, body, conduct),
                 Some((id, Step::Greet(offset, bytes, wait, conduct))) => {
                     self.greet(id, offset, bytes, wait, conduct)
@@ -246,6 +247,10 @@ impl<'a> Wire<'a> {
             .or((number == SILENT_AUTHORITY).then_some(Conduct::Silent))
             .or((self.net.first_authorities).filter(|_| number == EARLY_AUTHORITY))
             .or(self.net.authorities)
+            .map(|it| match it.has_faded(self.now) {
+                true => Conduct::Swamped,
+                false => it,
+            })
     }
 
     /// When these bytes have come through the queue that all of the client's links share.
