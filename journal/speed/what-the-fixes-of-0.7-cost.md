@@ -2,9 +2,20 @@
 
 About a hundred commits, with new rules for queues and a new peer version, had never been timed on real sockets. Release builds of 0.6 (67056cc8) and of the new code ran in turn on a virtual machine of 32 AMD EPYC cores, each with its own lab. The checker passed every run, and none was void. Each cell has three seeds, in order. [Performance](../../docs/performance.md) has the commands.
 
-**No p99 wait grew by more than the runs vary. An authority needs 6 to 8 MiB more, and perhaps a tenth more processor time.**
+**No p99 wait grew by more than the runs vary. An authority needs 6 to 8 MiB more, and perhaps a tenth more processor time. A round after a partition merges fewer votes.**
 
-## One machine
+## The main job, after the last fixes
+
+These are of cc26b2e1, on seeds 10421 to 10423 and an idle host. Waits are p99 seconds.
+
+| `default --shrink 2` | 0.6 | 0.7 | Floor |
+|---|---|---|---|
+| Warm | 0.728, 0.728, 0.720 | 0.736, 0.720, 0.720 | 0.25 |
+| Cold | 1.82, 1.74, 1.84 | 1.70, 1.34, 1.68 | 0.76 |
+| On simple paths, warm | 0.508, 0.508, 0.508 | 0.508, 0.512, 0.508 | 0.25 |
+| Cold | 2.00, 1.74, 2.08 | 1.74, 1.38, 1.78 | 0.76 |
+
+## The other loads on one machine
 
 These are of 6cb5f434, on seeds 10401 to 10403. The host withheld at most 10 s of its cores from a run of four minutes. Times are seconds, and waits are p99.
 
@@ -107,4 +118,15 @@ The columns and the limits are [as before](where-the-time-goes.md#the-table). In
 
 **Loss is not the cause of the late list's tail,** which was the last run's guess. The halves with and without loss both had a median of 3.0 to 3.1 s and a p99 of 4.5 s. Loss shows only at 99.9%, with 5.4 s against 5.1.
 
-**This late list had twice the delta,** 17 kB, so its floor was 2.3 s, where the last run's was 0.9. When the partition healed, the leader had only six votes at the end of its grace, and the last run's had nine. The medians of other voters moved 12,360 weights, where 1,809 had moved then. The rule is that of 0.6. So the run had no separate tail, but doesn't explain the last one's.
+**This late list had twice the delta,** 17 kB, so its floor was 2.3 s, where the last run's was 0.9. When the partition healed, the leader had only six votes at the end of its grace, and the last run's had nine. The medians of other voters moved 12,360 weights, where 1,809 had moved then. So the run had no separate tail, but doesn't explain the last one's.
+
+## A healed round merges six votes
+
+I first took those six votes for chance, since 0.6 has the same grace. That was wrong. Both releases then ran one period of `steady` with 300 relays and no clients, on two busy cores, with authorities 1, 3, 5, 7 and 9 cut off from `cut-2s` until `cut+10s`. The seeds were 10431 to 10435, and the checker judged and passed only the new runs.
+
+| | 0.6 | 0.7, shortly before cc26b2e1 |
+|---|---|---|
+| Votes merged | 8, 8, 8, 8, 8 | **6, 6, 6, 6, 6** |
+| Seconds from the cut until it was published | 11.5, 11.4, 11.5, 11.6, 12.7 | 11.0, 11.0, 11.0, 11.1, 11.9 |
+
+In the first seed the new leader entered its view 0.16 s after the heal and proposed at 0.64 s, where the old one did so at 0.41 and 1.12 s. So its grace seems to begin sooner, and to end before the other votes are in. The commit wasn't found, and nothing was tried. The list comes half a second sooner, and its delta can be twice as long. Eight votes may also lengthen it, which wasn't measured.
