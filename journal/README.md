@@ -317,6 +317,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A client never leaves its caches](speed/a-client-never-leaves-its-caches.md).
 - [A verdict for each promise](design/a-verdict-for-each-promise.md).
 - [Last attempts at seven slow downloads](speed/last-attempts-at-slow-downloads.md).
+- [What the fixes of 0.7 cost](speed/what-the-fixes-of-0.7-cost.md).
 
 ## Bugs
 
@@ -1403,3 +1404,6 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [Trickles showed a new client to sixteen servers](bugs/trickles-showed-a-new-client-to-sixteen.md).
 - [Servers that stall late hold a new client for minutes](bugs/servers-that-stall-late-hold-a-new-client-for-minutes.md). Open.
 - [Waste at the least cap](bugs/waste-at-the-least-cap.md).
+- [A list that came before the new time cleared a farewell](bugs/a-list-before-the-new-time-cleared-a-farewell.md).
+- [A slow clock spent a cache's monthly cap](bugs/a-slow-clock-spent-a-caches-cap.md).
+- [Clocks that were ahead dated a start too late](bugs/clocks-that-were-ahead-dated-a-start-too-late.md).
