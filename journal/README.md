@@ -1402,7 +1402,7 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [Old parity brought back gutted votes](bugs/old-parity-brought-back-gutted-votes.md).
 - [The package's upgrade overruled an administrator's own user](bugs/the-upgrade-overruled-an-administrators-user.md).
 - [Trickles showed a new client to sixteen servers](bugs/trickles-showed-a-new-client-to-sixteen.md).
-- [Servers that stall late hold a new client for minutes](bugs/servers-that-stall-late-hold-a-new-client-for-minutes.md). Open.
+- [Servers that stall late hold a new client for minutes](bugs/servers-that-stall-late-hold-a-new-client-for-minutes.md).
 - [Waste at the least cap](bugs/waste-at-the-least-cap.md).
 - [A list that came before the new time cleared a farewell](bugs/a-list-before-the-new-time-cleared-a-farewell.md).
 - [A slow clock spent a cache's monthly cap](bugs/a-slow-clock-spent-a-caches-cap.md).

@@ -34,6 +34,6 @@ Pulls go to all hinted caches at once, so none is left to give way. Fewer hints 
 
 **Tests.** `hints_that_come_after_many_witnesses_get_only_the_places_that_are_left`, and `caches_that_all_trickle_at_two_kilobytes_show_a_new_client_to_twelve_servers`, which was expected to fail.
 
-**Cost.** Twelve servers that send most of an update and then stall can hold the client until 45 s have passed, as twelve that trickle already could. I first gave that as the whole wait, which was wrong: it is only how long this rule excuses them. Through a proxy they held clients for up to 579 s, and those of release 0.6 for up to 339 s ([that bug is open](servers-that-stall-late-hold-a-new-client-for-minutes.md)).
+**Cost.** Twelve servers that send most of an update and then stall can hold the client until 45 s have passed, as twelve that trickle already could. I first gave that as the whole wait, which was wrong: it is only how long this rule excuses them. Through a proxy they held clients for up to 579 s, and those of release 0.6 for up to 339 s. [Another rule caused that](servers-that-stall-late-hold-a-new-client-for-minutes.md), and with it mended they hold a client for up to 108 s.
 
 **What remains.** An update that needs over 45 s is still shown to every witness, since liars could otherwise keep the list away. Witnesses that are late or lack the list take no hint's place.

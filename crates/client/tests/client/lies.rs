@@ -466,17 +466,26 @@ fn caches_that_all_trickle_at_two_kilobytes_show_a_new_client_to_twelve_servers(
     assert!(seen_by <= MAX_SEEN_BY, "too many saw it: {seen_by}");
 }
 
-#[test]
-#[should_panic(expected = "held for")]
-fn caches_that_trickle_and_then_fall_silent_hold_a_new_client_for_under_two_minutes() {
+fn get_past_fading_caches_within(limit: Duration) {
     for (bytes_per_s, silent_from_s) in [(8000, 22), (12_000, 13)] {
         let mut net = Net::without_guards(&[Fading(bytes_per_s, silent_from_s * SECOND); 22]);
         (net.fallbacks, net.listed) = ((0..8).collect(), (4..22).collect());
         (net.policy, net.pulls, net.authorities) = (Policy::TUNNELLED, false, Some(Honest));
         let run = net.cold(0);
         assert_eq!(run.report.outcome, Outcome::Current);
-        assert!(run.took < 120 * SECOND, "held for {:?}", run.took);
+        assert!(run.took < limit, "held for {:?}", run.took);
     }
+}
+
+#[test]
+fn caches_that_trickle_and_then_fall_silent_hold_a_new_client_for_under_two_minutes() {
+    get_past_fading_caches_within(120 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "held for")]
+fn caches_that_trickle_and_then_fall_silent_hold_a_new_client_for_under_a_minute() {
+    get_past_fading_caches_within(60 * SECOND);
 }
 
 #[test]

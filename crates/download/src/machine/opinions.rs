@@ -63,7 +63,11 @@ pub(super) fn ask(
         && leader.left_bytes() as f64 <= STARVED_BYTES_PER_S * STARVED_TERM.as_secs_f64();
     // In a rush honest caches break their promises, and more witnesses would only be as slow.
     let is_excused = match () {
-        () if is_starved => waited.min(leader.left_at_mean(waited)) < STARVED_TERM,
+        // The mean rate of an update that is nearly done stays good long after its last byte.
+        () if is_starved => {
+            let is_coming = session.now < session.inflow.busy_until + session.silence_limit();
+            waited < STARVED_TERM || is_coming && leader.left_at_mean(waited) < STARVED_TERM
+        }
         () if leader.has_lines(session) => waited < VERY_SLOW,
         // Slow sources pause, and at the last blocks all may do so at once. That is no reason for a thirteenth server.
         () if waited >= SLOW && session.roster.is_full() => {
