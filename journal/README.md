@@ -1407,3 +1407,6 @@ The features and speed work that waited for these fixes are in commit a8558542, 
 - [A list that came before the new time cleared a farewell](bugs/a-list-before-the-new-time-cleared-a-farewell.md).
 - [A slow clock spent a cache's monthly cap](bugs/a-slow-clock-spent-a-caches-cap.md).
 - [Clocks that were ahead dated a start too late](bugs/clocks-that-were-ahead-dated-a-start-too-late.md).
+- [A healed round merges only six votes](bugs/a-healed-round-merges-six-votes.md).
+- [No stream opens when datagrams stop during a late list](bugs/no-stream-opens-when-datagrams-stop-in-an-outage.md).
+- [Release 0.7, checked from outside](bugs/release-0.7-checked-from-outside.md).
