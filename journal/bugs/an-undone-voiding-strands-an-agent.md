@@ -19,3 +19,5 @@ A model that tested voidings found it on real processes. Release 0.6 didn't have
 **Tests.** `an_agent_that_has_missed_the_undoing_of_a_voiding_takes_the_list_that_a_quorum_uses` fails without the fix. `an_agent_with_an_old_file_takes_no_void_list_on_the_word_of_fewer` guards the other side.
 
 **Cost.** One whole list for an agent that catches up. During a voiding that stands, an agent with an old file sends those four small requests in each void period.
+
+**What remains.** A later tester, a model, showed that an agent whose clock is over a period fast is still stranded. Release 0.6 wasn't. No fix was attempted for that, and it has no test.

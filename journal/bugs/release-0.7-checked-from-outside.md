@@ -1,6 +1,6 @@
 # Release 0.7, checked from outside
 
-A model that wrote none of the fixes recorded clients under load and faults on 92f09b46, on fresh seeds. Compilers took up to 18 of the machine's 32 cores meanwhile. Only the fix for [late stalls](servers-that-stall-late-hold-a-new-client-for-minutes.md) came later.
+A model that wrote none of the fixes recorded clients under load and faults on 92f09b46, on fresh seeds. Compilers took up to 18 of the machine's 32 cores meanwhile. Only the fix for [late stalls](servers-that-stall-late-hold-a-new-client-for-minutes.md) came later, and the undoing of [one for slow clocks](a-slow-clock-spent-a-caches-cap.md).
 
 | Load | Receipts | Fetches | Late or missing lists |
 |---|---|---|---|

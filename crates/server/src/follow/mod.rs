@@ -6,7 +6,7 @@ pub(crate) mod history;
 pub(crate) mod sources;
 mod start;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::pending;
 use std::net::SocketAddr;
@@ -50,8 +50,6 @@ pub struct Follower {
     rng: Mutex<StdRng>,
     trust: Mutex<Trust>,
     start: Mutex<Start>,
-    /// The sources that have sent a document of the far future: its period, and when.
-    far_ahead: Mutex<BTreeMap<Endpoint, (Period, Instant)>>,
     /// Held while a body is checked. Several sources send the same one at once, and the first good copy ends the rest.
     checking: tokio::sync::Mutex<()>,
     /// Set once a whole search has found nothing newer, and a source has said so, or the clock did
@@ -102,7 +100,6 @@ impl Follower {
             rng: StdRng::from_rng(&mut rand::rng()).into(),
             trust: Mutex::new(Trust::of_server(network)),
             start: Mutex::default(),
-            far_ahead: Mutex::default(),
             checking: tokio::sync::Mutex::default(),
             confirmed: watch::Sender::new(false),
             has_heard: watch::Sender::new(false),
@@ -328,7 +325,6 @@ impl Follower {
         held: Option<&Document>,
         patience: Patience,
     ) -> Answer {
-        self.check_worth_asking(source)?;
         let document = match held.is_none() && self.wants_feed() {
             true => self.ask_for_feed(link, source, patience).await?,
             false => self.ask_after(link, source, held, patience).await?,
@@ -344,30 +340,12 @@ impl Follower {
             self.archive.note_published(period);
             self.has_heard.send_replace(true);
         }
-        if self.is_far_ahead(period) {
-            self.far_ahead()
-                .insert(source.clone(), (period, Instant::now()));
+        if period.0 > self.current().0 + u64::from(STALE_PERIODS) {
             let error = SourceError::FarAhead(period);
             tracing::warn!(%source, "{error}");
             return Err(error);
         }
         Ok(document)
-    }
-
-    fn is_far_ahead(&self, period: Period) -> bool {
-        period.0 > self.current().0 + u64::from(STALE_PERIODS)
-    }
-
-    /// A source whose document was refused would send it again, and a slow clock would spend a month's traffic on that.
-    /// So it is left alone for as long as lies between two searches, or until the clock is set right.
-    fn check_worth_asking(&self, source: &Endpoint) -> Result<(), SourceError> {
-        let (mut refused, rest) = (self.far_ahead(), self.archive.schedule().length / 2);
-        refused.retain(|_, (period, at)| at.elapsed() < rest && self.is_far_ahead(*period));
-        (refused.get(source)).map_or(Ok(()), |(period, _)| Err(SourceError::FarAhead(*period)))
-    }
-
-    fn far_ahead(&self) -> MutexGuard<'_, BTreeMap<Endpoint, (Period, Instant)>> {
-        self.far_ahead.lock().expect("no holder panics")
     }
 
     async fn ask_after(

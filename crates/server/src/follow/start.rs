@@ -70,7 +70,6 @@ impl Follower {
         }
         let mut search = Search::new(|source| {
             async move {
-                self.check_worth_asking(&source)?;
                 let document = self.ask_after(link, &source, None, Patience::None).await?;
                 self.accept_newest(&source, document)
             }
