@@ -30,3 +30,15 @@ On real sockets, the ten clients of the first case now took 67 to 108 s in all, 
 **Tests.** `caches_that_trickle_and_then_fall_silent_hold_a_new_client_for_under_two_minutes` failed before the fix, with 213 s.
 
 **What remains.** The silence limit through a proxy is 30 s, and further witnesses are then asked one at a time. So `caches_that_trickle_and_then_fall_silent_hold_a_new_client_for_under_a_minute` is expected to fail.
+
+## What it may cost
+
+A later tester, a model, put a gap of 15 s into the first downloads of 30 clients on policed links, on real sockets.
+
+| | 0.6 | Before this fix | With it |
+|---|---|---|---|
+| Median wait, with periods of 40 s | 104 s | 121 s | 181 s |
+| Not done in 230 s | 0 | 6 | 11 |
+| Median of the servers that saw one, with periods of 100 s | 12 | 14 | 14.5 |
+
+With the longer periods nobody was slower. The cause wasn't traced, and it has no test. The fix stays, since true periods are longer still, and the old wait was up to ten minutes.
